@@ -54,13 +54,16 @@ The cost is a longer queue when requests alone exceed the capacity: an admitted 
 | Always trying a decrease first | A sustainable load beside slow syncs or pauses was limited for 3 to 4 s, with waits of 2.8 s. Waiting 3 s before it only postponed that. Raising the budget at once if the window has room gave 0.8 s |
 | Resetting the budget at each decrease | A constant delay of 700 ms left 62% of the capacity in the unit test. It now falls by 15% each time, which leaves over 80% |
 | Refusing at a source what would wait for over half a second at the present rate | One low rate refused everything, and one client could fill the queue. The source now refuses a client whose oldest debit has waited that long, and serves the clients in turn |
+| Refusing a split whose second destination had no token | Its own waiters took every token, so a split to two limited destinations rarely passed. It may now borrow one burst |
 
 ## Changed tests
 
 - `CommitWindowTest` allowed a saturated quorum a delay of 300 ms, and now allows 450; it measures 431. That is a cost of the larger budget. A target of 190 ms meets the old limit, but completes 584 instead of 709/s of 800,
   and 326 instead of 437/s of 450 beside a paused member, with waits of 5.5 instead of 1.5 s. A target of 220 ms gives 320 ms, 637/s and 361/s.
 - `ChannelRateTest` expects 15 of 20 refusals under a rate of 0, where a pause gave 16: one more debit passes while the others wait.
-- `OverloadScenariosTest.backlogOfEveryOtherLedgerDeposesNobody` has 16 ledgers instead of 8. Three deliveries are now in flight, so with 7 the last one no longer waited for a block.
+- `OverloadScenariosTest.backlogOfEveryOtherLedgerDeposesNobody` failed once updates could overlap a full window, and was given more ledgers. That hid a regression: with 22 ledgers the members accused the one whose syncs take 1.6 s.
+  The test is as it was, and nothing overlaps a minimal window or follows a commit of over 1 s. With 22 ledgers and entries of 10 to 17 ms, a `MISSING_VOTES` accusation still occurs, and none without any overlap.
+  Removing the overlap would cost 12% at 2,000/s, and 18% beside a member at half speed.
 - Four limits of the new `HotDestinationTest` were raised to 1.5 s after results of 1.0 to 1.26 s, which a review rejected. They are back at 1 and 1.1 s, and pass since the later changes to the window and the pacer.
 
 ## Real processes

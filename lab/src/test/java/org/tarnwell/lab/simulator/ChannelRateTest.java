@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.message.PeerMessage;
@@ -70,6 +71,31 @@ class ChannelRateTest {
 
     assertThat(answers).hasSize(30).allMatch(Answer.Outcome.class::isInstance);
     assertThat(floodAnswers).filteredOn(Answer.Outcome.class::isInstance).hasSizeBetween(80, 120);
+  }
+
+  @Test
+  void splitToTwoLimitedDestinationsIsNotRefused() {
+    Scenario scenario = new Scenario(5, 1);
+    List<Address> recipients = List.of(scenario.getWallet(0), scenario.getWallet(2));
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 40));
+    scenario.injectMessage(2, 1, new PeerMessage.ChannelRate(1, 2, 13));
+    List<Answer> answers = new ArrayList<>();
+    for (int round = 0; round < 30; round++) {
+      for (int index = 0; index < 20; index++) {
+        Action action = new Action.Transfer(recipients.get(index % 2), 1, 10, "");
+        SignedRequest request = scenario.wallets.signRequest(scenario.getWallet(1), action, 30);
+        submitRequest(scenario, "flooding", request, new ArrayList<>());
+      }
+      if (round % 5 == 4) {
+        SignedRequest split =
+            scenario.wallets.signMultiTransfer(scenario.getWallet(1), recipients, 1, true);
+        submitRequest(scenario, "modest", split, answers);
+      }
+      scenario.simulation.runBlocks(0.01);
+    }
+    scenario.simulation.runBlocks(0.04);
+
+    assertThat(answers).hasSize(6).allMatch(Answer.Outcome.class::isInstance);
   }
 
   @Test
@@ -169,6 +195,12 @@ class ChannelRateTest {
             scenario.getWallet(source),
             new Action.Transfer(scenario.getWallet(0), 1, 10, ""),
             Limits.MAX_EXPIRY_BLOCKS / 2);
+    submitRequest(scenario, client, request, answers);
+  }
+
+  private static void submitRequest(
+      Scenario scenario, Object client, SignedRequest request, List<Answer> answers) {
+    int source = request.request().wallet().ledger();
     scenario
         .world
         .getNode(source)

@@ -135,12 +135,12 @@ class OverloadScenariosTest {
   }
 
   /**
-   * Each delivery fills an update, three fill the window, and each commit takes over 2 s. So the
+   * Each delivery fills an update and the leader's window, and each commit takes over 2 s. So the
    * last one waits for over a block, during which the operator provably omits it.
    */
   @Test
   void backlogOfEveryOtherLedgerDeposesNobody() {
-    Scenario scenario = new Scenario(Topology.createTopology(16, 3).withEncoding(false), 1);
+    Scenario scenario = new Scenario(Topology.createTopology(8, 3).withEncoding(false), 1);
     scenario
         .world
         .getNodes()
@@ -155,9 +155,9 @@ class OverloadScenariosTest {
       }
     }
     scenario.simulation.runBlocks(1.2);
-    assertThat(countFullUpdates(proposals)).isBetween(2L, 14L);
+    assertThat(countFullUpdates(proposals)).isBetween(2L, 6L);
     scenario.simulation.runBlocks(0.8);
-    assertThat(countFullUpdates(proposals)).isEqualTo(15);
+    assertThat(countFullUpdates(proposals)).isEqualTo(7);
     assertThat(events).doesNotContain("accusation", "leader_change");
   }
 

@@ -49,14 +49,22 @@ final class DebitLimiter {
     void refillTokens(long nowMicros) {
       tokenCount =
           Math.min(
-              tokenCount + (nowMicros - refilledAtMicros) / 1e6 * debitsPerSecond,
-              Math.max(MIN_BURST_DEBITS, BURST_SECONDS * debitsPerSecond));
+              tokenCount + (nowMicros - refilledAtMicros) / 1e6 * debitsPerSecond, getBurstSize());
       refilledAtMicros = nowMicros;
     }
 
     boolean hasToken(long nowMicros) {
       refillTokens(nowMicros);
       return tokenCount >= 1 || nowMicros >= expiryMicros;
+    }
+
+    /** The waiters take every token, so a request from another bucket's queue must borrow. */
+    boolean canBorrow(long nowMicros) {
+      return hasToken(nowMicros) || tokenCount > -getBurstSize();
+    }
+
+    private double getBurstSize() {
+      return Math.max(MIN_BURST_DEBITS, BURST_SECONDS * debitsPerSecond);
     }
 
     boolean isBlocking(long nowMicros) {
@@ -128,8 +136,8 @@ final class DebitLimiter {
   }
 
   /**
-   * Releases the requests that their rates now allow. A request that a second destination blocks is
-   * refused, or that one could stop the first one's queue.
+   * Releases the requests that their rates now allow. One that cannot borrow from a second
+   * destination is refused, or that destination could stop the first one's queue.
    */
   void releaseDueRequests(long nowMicros) {
     if (buckets.isEmpty()) {
@@ -144,7 +152,7 @@ final class DebitLimiter {
         SignedRequest signed = bucket.waiters.removeNext().signed();
         waitingWeight -= signed.request().getWeight();
         List<Bucket> limits = listBuckets(signed);
-        if (limits.stream().allMatch(limit -> limit.hasToken(nowMicros))) {
+        if (limits.stream().allMatch(limit -> limit.canBorrow(nowMicros))) {
           releaseRequest(signed, limits);
         } else {
           onRefused.accept(signed);

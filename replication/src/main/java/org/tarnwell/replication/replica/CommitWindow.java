@@ -78,6 +78,8 @@ final class CommitWindow {
   /** The budget of the fastest commit, or 0 before the first. */
   private long minBudgetMicros;
 
+  private long lastLatencyMicros;
+
   /** Both are null after a timely commit. */
   private @Nullable Progress lateRunStart;
 
@@ -107,9 +109,18 @@ final class CommitWindow {
     rate = isAtLimit ? maxRate : Math.min(rate, maxRate);
   }
 
-  /** An update takes all waiting credits, so one may fill the window. Others must overlap it. */
+  /**
+   * An update takes all waiting credits, so one may fill the window. Others may overlap it, unless
+   * the window is at its minimum or commits exceed every budget: a longer queue at a slow member
+   * then causes accusations.
+   */
   boolean isFull() {
-    return itemCount >= getSize() * (uncommitted.size() < MIN_UPDATE_COUNT ? MIN_UPDATE_COUNT : 1);
+    int size = getSize();
+    boolean mayOverlap =
+        uncommitted.size() < MIN_UPDATE_COUNT
+            && size > MIN_SIZE
+            && lastLatencyMicros < MAX_BUDGET_MICROS;
+    return itemCount >= (mayOverlap ? MIN_UPDATE_COUNT * size : size);
   }
 
   /** Returns how many requests an update may add to its newMessageCount channel messages. */
@@ -164,6 +175,7 @@ final class CommitWindow {
     }
     progress = new Progress(nowMicros, committedCount);
     long latencyMicros = nowMicros - newest.startMicros();
+    lastLatencyMicros = latencyMicros;
     if (minBudgetMicros == 0) {
       minBudgetMicros = MAX_BUDGET_MICROS;
       budgetMicros = MAX_BUDGET_MICROS;

@@ -126,6 +126,13 @@ class CommitWindowTest {
   }
 
   @Test
+  void noUpdateOverlapsAFullWindowAfterACommitOfSeconds() {
+    commitUpdate(1, 2 * SECOND_MICROS);
+    window.onProposed(2, 0, window.getSize(), nowMicros);
+    assertThat(window.isFull()).isTrue();
+  }
+
+  @Test
   void creditsLeaveRoomForSomeRequests() {
     window.setExecutionCost(100_000);
     assertThat(window.getRequestLimit(1_000_000)).isEqualTo(window.getRequestLimit(0) / 4);
