@@ -76,6 +76,27 @@ That is why its lag now feeds the pacer in a race. A race pays beside a slow dis
 The probation had also exempted a cold member from the pacing. A saturated member's late timers make it cold, and with that exemption 9 of `SaturatedQuorumTest`'s 12 seeds froze. Now only the delay of full updates exempts it.
 The new flow control arrived at the same time, and we did not separate the two. [The last freezes](bugs/saturated-member-freezes-ledger.md#partial-fix) had another cause.
 
+## Real processes
+
+Three alternating pairs on 32 shared cores: `1b0f113d` with this change reverted, and with it. Every promise check passed. In the first pair the cores waited 1,000 s for their host, and in the others 230 to 400 s.
+
+| `benchmarks/measure` | without | with |
+| --- | --- | --- |
+| `slow-member` at 21,000/s: p99 while the member stalls, ms | 2,028; 425; 611 | 3,080; 406; 482 |
+| Its worst ledger | 2,114; 446; 684 | 3,817; 461; 918 |
+| Its median | 882; 218; 236 | 808; 202; 205 |
+| The healthy p99 before the stalls | 4,502; 239; 219 | 5,288; **303; 258** |
+| Server µs per transfer; races or timeouts in the whole run | 706, 759, 754; 5, 2, 1 | 718, 795, 799; 92, 23, 16 |
+| `one-ledger`, completed/s | 68,074; 74,712; 79,131 | 65,304; 78,673; 78,527 |
+| `tiny-updates`: p99, ms | 269; 266; 305 | 273; 271; 270 |
+| Its server µs per transfer | 5,963; 5,964; 6,092 | 6,059; 6,269; 6,360 |
+
+So on one machine the change gains little beside this member, as the simulator predicted, and **the healthy p99 was higher in all three pairs.** We suspect needless races, but did not record when they began.
+The cost of a lock ignores that a vote needs every signature checked, and a prevote only a majority's share. Charging that per request is the next thing to try.
+
+On separate machines, the slowest transfers still wait for the last member's sync, about 80 ms. That is less than the locked path adds at a round trip of 40 ms, so no race can win it back.
+Syncing before the echoes would, but [a restarted member could then report a fork](echoes-and-witnesses.md#options).
+
 ## What the locked path loses
 
 Delivery tags also accompany co-signatures, so they lose nothing. Direct prevotes are lost, which is one trip per transfer; a race still sends them, in case unanimity wins. Direct co-signatures would return that trip, and were not built.
