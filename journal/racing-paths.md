@@ -76,6 +76,9 @@ That is why its lag now feeds the pacer in a race. A race pays beside a slow dis
 The probation had also exempted a cold member from the pacing. A saturated member's late timers make it cold, and with that exemption 9 of `SaturatedQuorumTest`'s 12 seeds froze. Now only the delay of full updates exempts it.
 The new flow control arrived at the same time, and we did not separate the two. [The last freezes](bugs/saturated-member-freezes-ledger.md#partial-fix) had another cause.
 
+Without any exemption, `SlowReplicaTest.backlogsOfSeveralLedgersShareOneBudget` failed. Its member's time goes to execution, so fewer updates saved nothing, and three larger ones in a row cost it the lead of its own ledger.
+With the whole exemption again, all 12 seeds froze. So a heartbeat now names the ledger's share of execution, and a cold member is exempt only if that is over a tenth of its other load.
+
 ## Real processes
 
 Three alternating pairs on 32 shared cores: `1b0f113d` with this change reverted, and with it. Every promise check passed. In the first pair the cores waited 1,000 s for their host, and in the others 230 to 400 s.
@@ -100,6 +103,17 @@ Syncing before the echoes would, but [a restarted member could then report a for
 ## What the locked path loses
 
 Delivery tags also accompany co-signatures, so they lose nothing. Direct prevotes are lost, which is one trip per transfer; a race still sends them, in case unanimity wins. Direct co-signatures would return that trip, and were not built.
+
+## Changed tests
+
+| test | change |
+| --- | --- |
+| `SlowMemberTest.frequentPauses…` | It counted the budget's fallbacks. `smallLedgerOnBusyMachinesWaitsOutBurstsOfSteal` allows none |
+| `WitnessScenariosTest.leaderWrites…` | 36 to 44 writes a second, for 10 to 14 |
+| `SlowLinkTest.slowPeer…` | The member must ask a slow peer first, which had been a random draw |
+
+We had also narrowed `restartedMemberIsBypassedUntilItIsPrompt` to one ledger, and blamed a returning leader for its lock request. That was wrong: an idle ledger's six updates take 18 s, and it was still racing.
+A race now also ends after 2 s, and the test is as before.
 
 ## Costs
 

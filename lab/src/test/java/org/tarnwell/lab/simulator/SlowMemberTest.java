@@ -176,13 +176,15 @@ class SlowMemberTest {
     assertThat(waits[waits.length * 9 / 10]).isLessThan(deadMillis + 20);
 
     network.measureWaits(RATE, 3_000_000);
-    assertSourceIsUnanimous(network);
+    network.messageCounts.clear();
+    network.measureWaits(RATE, 1_000_000);
+    assertThat(network.messageCounts).doesNotContainKey("RequestLock");
   }
 
   private static void assertSourceIsUnanimous(LatencyNetwork network) {
     List<PeerMessage.RequestLock> requests =
         network.scenario.recordMessages(PeerMessage.RequestLock.class);
     network.measureWaits(RATE, 1_000_000);
-    assertThat(requests).noneMatch(request -> request.ledger() == 0);
+    assertThat(requests).isEmpty();
   }
 }

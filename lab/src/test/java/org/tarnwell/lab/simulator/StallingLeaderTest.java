@@ -54,10 +54,10 @@ class StallingLeaderTest {
     startLoad(1);
     stallNode(0, 0.3);
     scenario.simulation.runBlocks(0.1);
-    assertThat(getLeader()).isPositive();
+    assertThat(getLeader()).isEqualTo(1);
 
     scenario.simulation.runBlocks(0.6);
-    assertThat(getLeader()).isPositive();
+    assertThat(getLeader()).isEqualTo(1);
     scenario.simulation.runBlocks(0.5);
     assertThat(getLeader()).isZero();
     assertThat(events).containsOnlyOnce("yield").doesNotContain("accusation");
@@ -151,7 +151,7 @@ class StallingLeaderTest {
     assertThat(getLeader()).isZero();
 
     scenario.simulation.runBlocks(1);
-    assertThat(getLeader()).isPositive();
+    assertThat(getLeader()).isEqualTo(1);
   }
 
   @Test

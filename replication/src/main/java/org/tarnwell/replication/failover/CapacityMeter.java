@@ -129,6 +129,7 @@ public final class CapacityMeter {
             ? 0
             : (int) (1e9 * executionShare / resultsPerSecond),
         queueDelayMicros >= MIN_QUEUE_DELAY_MICROS,
-        getStallPercent());
+        getStallPercent(),
+        (int) (100 * executionShare));
   }
 }

@@ -10,6 +10,7 @@ package org.tarnwell.replication.message;
  * @param nanosPerResult its recent execution time on this ledger; 0 if the ledger is nearly idle
  * @param hasQueue whether its inputs wait for long
  * @param stallPercent the share of the last second in which its process could not run
+ * @param executionPercent the share of its thread's time that executes this ledger's updates
  */
 public record Capacity(
     boolean isWarm,
@@ -17,7 +18,8 @@ public record Capacity(
     int otherLoadPercent,
     int nanosPerResult,
     boolean hasQueue,
-    int stallPercent) {
+    int stallPercent,
+    int executionPercent) {
   public boolean isBusy() {
     return nanosPerResult > 0;
   }

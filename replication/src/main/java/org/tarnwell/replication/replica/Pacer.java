@@ -57,6 +57,9 @@ final class Pacer {
    */
   private static final int QUEUEING_LOAD_PERCENT = 35;
 
+  /** A ledger's execution is negligible up to this fraction of a member's other load. */
+  private static final int EXECUTION_LOAD_DIVISOR = 10;
+
   /** How far a member may fall behind before it slows even full updates. */
   private static final long TOLERATED_LAG_MICROS = 1_000_000;
 
@@ -191,10 +194,20 @@ final class Pacer {
       if (capacity != null && capacity.isWarm()) {
         warmLagMicros = Math.max(warmLagMicros, lagMicros);
       }
-      if (capacity != null && capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT) {
+      if (capacity != null && needsFewerUpdates(capacity)) {
         busyLagMicros = Math.max(busyLagMicros, lagMicros);
       }
     }
+  }
+
+  /**
+   * A member that has just started or paused, and spends its time on execution, is catching up.
+   * Larger updates would only block its thread for longer.
+   */
+  private static boolean needsFewerUpdates(Capacity capacity) {
+    return capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT
+        && (capacity.isWarm()
+            || capacity.executionPercent() <= capacity.otherLoadPercent() / EXECUTION_LOAD_DIVISOR);
   }
 
   /** Returns the age of the oldest uncommitted proposal, or 0. */

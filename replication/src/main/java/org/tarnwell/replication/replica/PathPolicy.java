@@ -25,6 +25,9 @@ final class PathPolicy {
   /** A race ends after this many updates in a row that were not overdue. */
   private static final int RACE_UPDATE_COUNT = 6;
 
+  /** Or this long after the last overdue one, which a nearly idle ledger reaches first. */
+  private static final long RACE_MICROS = 2_000_000;
+
   /** A young collection of a small machine takes up to this long. */
   private static final long MIN_OVERDUE_MICROS = 30_000;
 
@@ -51,6 +54,7 @@ final class PathPolicy {
 
   private boolean isLockingOnly;
   private int remainingRaceCount;
+  private long raceEndMicros;
 
   /** For how long after the prompt members the last overdue update was waited for. */
   private long exceededMarginMicros;
@@ -153,6 +157,9 @@ final class PathPolicy {
   /** Times out an update without a deadline: one of 3 members, or with too few prevotes. */
   void onPoll() {
     pacer.updateLoads(getSpareCount());
+    if (context.getTimeMicros() >= raceEndMicros) {
+      remainingRaceCount = 0;
+    }
     Map.Entry<Long, Proposal> oldest = untimed.firstEntry();
     if (oldest != null
         && context.getTimeMicros() - oldest.getValue().sentAtMicros()
@@ -177,6 +184,7 @@ final class PathPolicy {
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + lateMembers);
     }
     remainingRaceCount = RACE_UPDATE_COUNT;
+    raceEndMicros = context.getTimeMicros() + RACE_MICROS;
     exceededMarginMicros = marginMicros;
     racePaths(height);
   }

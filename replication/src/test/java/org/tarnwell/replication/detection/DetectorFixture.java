@@ -82,7 +82,7 @@ final class DetectorFixture {
             false,
             true,
             true,
-            new Capacity(true, 1, 0, 0, false, 0),
+            new Capacity(true, 1, 0, 0, false, 0, 0),
             0,
             new HeartbeatTiming(now, echoMicros, now - echoMicros, 0, claimedPollMicros, 0),
             null,

@@ -14,16 +14,16 @@ import org.tarnwell.replication.message.Capacity;
 class LoadPolicyTest {
   private static final long POLL_MICROS = 200_000;
   private static final double RATE = 1000;
-  private static final Capacity QUEUED = new Capacity(true, 1, 70, 20_000, true, 0);
-  private static final Capacity DRAINED = new Capacity(true, 1, 100, 20_000, false, 0);
-  private static final Capacity LARGE = new Capacity(true, 4, 30, 20_000, false, 0);
+  private static final Capacity QUEUED = new Capacity(true, 1, 70, 20_000, true, 0, 0);
+  private static final Capacity DRAINED = new Capacity(true, 1, 100, 20_000, false, 0, 0);
+  private static final Capacity LARGE = new Capacity(true, 4, 30, 20_000, false, 0, 0);
 
   private long hostMicros;
   private final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS);
   private final LoadPolicy policy = new LoadPolicy(clock);
 
   private static Capacity createStalling(int coreCount, int stallPercent, boolean isBusy) {
-    return new Capacity(true, coreCount, 50, isBusy ? 20_000 : 0, false, stallPercent);
+    return new Capacity(true, coreCount, 50, isBusy ? 20_000 : 0, false, stallPercent, 0);
   }
 
   private static LoadPolicy.Sample createSample(Capacity own, double rate, int memberStallPercent) {
@@ -75,7 +75,7 @@ class LoadPolicyTest {
       int nanos,
       boolean hasQueue,
       boolean expected) {
-    Capacity successor = new Capacity(isWarm, coreCount, loadPercent, nanos, hasQueue, 0);
+    Capacity successor = new Capacity(isWarm, coreCount, loadPercent, nanos, hasQueue, 0, 0);
     assertThat(pollTransfer(60_000_000, QUEUED, successor)).isEqualTo(expected);
   }
 
