@@ -41,7 +41,10 @@ In both, three members accuse within 2.6 s of each other. Which timer expires wa
 
 With [flow control by rates](../flow-control.md) and [the lag in the pacer](../racing-paths.md), none of the seeds 1 to 24 froze, and a few commits later 2 or 3 of 12 did again. So we traced one.
 After the kill the commits took 3 to 11 s, and the leader still proposed every 0.55 s: its average latency moves by an eighth per certificate, and few arrived. The stall timeout then expired.
-The pacer now also reads the age of its oldest uncommitted update, and none of the seeds 1 to 33 freezes.
+The pacer now also reads the age of its oldest uncommitted update, and none of the seeds 1 to 33 froze.
+
+After further commits, seed 4 did. Its member was 6 s behind before the kill, and the leader proposed every 0.1 to 0.5 s, so the lag was not counted. It counted only with a recent heartbeat that claimed a load, and such a member's heartbeats are late too.
+A lag of over 1 s now counts without one, and none of the seeds 1 to 24 freezes. Twice an unrelated change has shown a further cause, so there may be more.
 
 A member with 5 ms per event is still removed as absent, in the first seed tried. It is saturated even at the longest interval, so pacing cannot help; the ledger would have to move before another member dies.
 

@@ -189,12 +189,14 @@ final class Pacer {
     warmLagMicros = 0;
     busyLagMicros = 0;
     for (int member : members) {
-      Capacity capacity = findCapacity(member);
+      // A saturated member's heartbeats are late, and a dead one has no lag.
+      PeerMessage.Status status = peers.findStatus(member);
+      Capacity capacity = status == null ? null : status.capacity();
       long lagMicros = lags.getLagMicros(member, now);
       if (capacity != null && capacity.isWarm()) {
         warmLagMicros = Math.max(warmLagMicros, lagMicros);
       }
-      if (capacity != null && needsFewerUpdates(capacity)) {
+      if (capacity != null && needsFewerUpdates(capacity, lagMicros)) {
         busyLagMicros = Math.max(busyLagMicros, lagMicros);
       }
     }
@@ -204,10 +206,15 @@ final class Pacer {
    * A member that has just started or paused, and spends its time on execution, is catching up.
    * Larger updates would only block its thread for longer.
    */
-  private static boolean needsFewerUpdates(Capacity capacity) {
-    return capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT
+  private static boolean needsFewerUpdates(Capacity capacity, long lagMicros) {
+    // A claim that is as late as the signatures may precede the queue.
+    int loadPercent =
+        Math.max(
+            capacity.otherLoadPercent(),
+            lagMicros > TOLERATED_LAG_MICROS ? QUEUEING_LOAD_PERCENT : 0);
+    return loadPercent >= QUEUEING_LOAD_PERCENT
         && (capacity.isWarm()
-            || capacity.executionPercent() <= capacity.otherLoadPercent() / EXECUTION_LOAD_DIVISOR);
+            || capacity.executionPercent() <= loadPercent / EXECUTION_LOAD_DIVISOR);
   }
 
   /** Returns the age of the oldest uncommitted proposal, or 0. */
