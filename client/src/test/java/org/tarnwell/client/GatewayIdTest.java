@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.UUID;
@@ -47,6 +48,17 @@ class GatewayIdTest extends NetworkFixture {
         .allMatch(result -> result.status() == Status.COMPLETED && result.id().equals(paidId));
     assertFailsWith(wallet.sendPayment(delayedId, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
     assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void derivedIdIsNotPaidAfterItsKey() {
+    assertThat(sendPayment(KEY, GATEWAY_ID).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(sendPayment(KEY, GATEWAY_ID).join().id()).isEqualTo(KEY);
+    assertThat(listPayments()).hasSize(1);
+
+    // A caller with only GATEWAY_ID cannot compute KEY.
+    sendPayment(GATEWAY_ID, RequestIds.deriveGatewayId(GATEWAY_ID.toString())).join();
+    expectFailure("derived-id-pays-after-uuid-key", () -> assertThat(listPayments()).hasSize(1));
   }
 
   @Test
