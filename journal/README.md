@@ -199,6 +199,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
 - [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md): A genesis ledger without any copy never resumes, and stalls a peer's recovery
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
+- [long-backlog-accuses-slow-member](bugs/long-backlog-accuses-slow-member.md): A long backlog gets a member with a slow disk accused
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
 - [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md): A base that is lowered beside a frozen peer diverges their channel
 - [majority-with-slow-clocks](bugs/majority-with-slow-clocks.md): A majority whose clocks step back stalls a ledger during a chain outage

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -140,13 +141,38 @@ class OverloadScenariosTest {
    */
   @Test
   void backlogOfEveryOtherLedgerDeposesNobody() {
-    Scenario scenario = new Scenario(Topology.createTopology(8, 3).withEncoding(false), 1);
+    Scenario scenario = createSlowScenario(8, 20_000);
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    deliverBacklogBesideSlowDisk(scenario);
+    scenario.simulation.runBlocks(1.2);
+    assertThat(countFullUpdates(proposals)).isBetween(2L, 6L);
+    scenario.simulation.runBlocks(0.8);
+    assertThat(countFullUpdates(proposals)).isEqualTo(7);
+    assertThat(events).doesNotContain("accusation", "leader_change");
+  }
+
+  @Test
+  void longBacklogAccusesNoMemberWithASlowDisk() {
+    Scenario scenario = createSlowScenario(22, 14_000);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    deliverBacklogBesideSlowDisk(scenario);
+    scenario.simulation.runBlocks(4);
+    expectFailure(
+        "long-backlog-accuses-slow-member", () -> assertThat(events).doesNotContain("accusation"));
+  }
+
+  private static Scenario createSlowScenario(int ledgerCount, int entryMicros) {
+    Scenario scenario =
+        new Scenario(Topology.createTopology(ledgerCount, 3).withEncoding(false), 1);
     scenario
         .world
         .getNodes()
-        .forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(20_000)));
-    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+        .forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(entryMicros)));
+    return scenario;
+  }
+
+  private static void deliverBacklogBesideSlowDisk(Scenario scenario) {
     scenario.faults.slowDisk(1, 1_600_000, 3);
     for (int source = 1; source < scenario.world.getLedgerCount(); source++) {
       PeerMessage deliver = new PeerMessage.Deliver(0, forgeLargeDelivery(scenario, source));
@@ -154,11 +180,6 @@ class OverloadScenariosTest {
         scenario.injectMessage(source, node, deliver);
       }
     }
-    scenario.simulation.runBlocks(1.2);
-    assertThat(countFullUpdates(proposals)).isBetween(2L, 6L);
-    scenario.simulation.runBlocks(0.8);
-    assertThat(countFullUpdates(proposals)).isEqualTo(7);
-    assertThat(events).doesNotContain("accusation", "leader_change");
   }
 
   private static long countFullUpdates(List<PeerMessage.Propose> proposals) {
