@@ -60,6 +60,7 @@ The cost is a longer queue when requests alone exceed the capacity: an admitted 
 
 - `CommitWindowTest` allowed a saturated quorum a delay of 300 ms, and now allows 450; it measures 431. That is a cost of the larger budget. A target of 190 ms meets the old limit, but completes 584 instead of 709/s of 800,
   and 326 instead of 437/s of 450 beside a paused member, with waits of 5.5 instead of 1.5 s. A target of 220 ms gives 320 ms, 637/s and 361/s.
+- `CommitWindowTest` also has three looser checks of the size, which pinned the old rule: 102 became 100 to 150, and the upper bounds of 1,024 and 600 are gone.
 - `ChannelRateTest` expects 15 of 20 refusals under a rate of 0, where a pause gave 16: one more debit passes while the others wait.
 - `OverloadScenariosTest.backlogOfEveryOtherLedgerDeposesNobody` failed once updates could overlap a full window, and was given more ledgers. That hid a regression: with 22 ledgers the members accused the one whose syncs take 1.6 s.
   The test is as it was, and nothing overlaps a minimal window or follows a commit of over 1 s. With 22 ledgers and entries of 10 to 17 ms, a `MISSING_VOTES` accusation still occurs, and none without any overlap.

@@ -34,7 +34,7 @@ class CommitWindowTest {
     Throughput throughput = runSaturated(100, itemMicros, () -> 0);
     assertThat(throughput.itemsPerSecond() * itemMicros).isGreaterThan(0.95 * SECOND_MICROS);
     assertThat(throughput.maxDelayMicros())
-        .isLessThan(itemMicros <= 100 ? 3 * CommitWindow.TARGET_DELAY_MICROS / 2 : SECOND_MICROS);
+        .isLessThan(itemMicros <= 100 ? 450_000 : SECOND_MICROS);
   }
 
   @ParameterizedTest
