@@ -131,3 +131,29 @@ Three alternating pairs per case, each case on a fresh 32-core virtual machine (
   The generator's `ForkJoinPool` threads took 10 µs; their work was not traced.
 - **Most of the warm-up's regression is [gone](cold-start.md).** The first 4 s had 3.3 to 6.1 s before. The pair without host wait still has 656 ms against 369.
 - The servers' busiest thread ran for 55 to 58% of the time in the undelayed runs, and waited for a core for 30%. So total CPU is the limit, and no single server thread.
+
+### The published summary
+
+These figures were not measured again. **The ratio of 1.46 was not confirmed:** on another machine, three ramps of 0.4.0 in steps of up to 30% reached 38,380, 40,000 and 52,000/s, and one run of 0.3.0 saturated at 52,761/s.
+Other tenants slowed the first two pairs of `one-ledger`, the first pair of `efficiency-mixed`, and its second run of 0.3.0. The generator was 6 to 12 ms late at p99 in the ramp's reported steps, and up to 42 ms at saturation.
+[Tiny updates](tiny-updates.md) has that case's runs.
+
+| case | 0.4.0 | 0.3.0 | ratio | target |
+| --- | --- | --- | --- | --- |
+| `one-ledger`, saturated, 32 cores | 77,386; 66,207; 88,120/s | 15,242; 15,533; 17,910/s | 5.0 | 4 times: met. The goal of 100,000/s is **missed** |
+| `efficiency-ramp`, highest rate with a p99 within 360 ms, 16 cores | 62,294; 61,626; 61,748/s | `efficiency`, saturated: 35,139; 43,636; 42,354/s | 1.46 | 1.5 times: **missed** |
+| `efficiency-mixed`, saturated, 16 cores | 25,282; 38,179; 38,626/s | 17,689; 26,544; 28,794/s | 1.44 | 1.5 times: **missed** |
+| Its p99 in the first 4 s after a start | 1,936; 621; 656 ms | 1,489; 642; 369 ms | 1.02 | |
+| `tiny-updates`, p99 at 300/s on one-core nodes | 269; 273; 264 ms | 207; 200; 198 ms | 1.35 | |
+
+The load generator shares the cores. The servers alone took this CPU time per transfer in the same runs:
+
+| case | 0.4.0, µs | 0.3.0, µs | ratio | servers' share of the CPU in 0.4.0; 0.3.0 | target |
+| --- | --- | --- | --- | --- | --- |
+| `one-ledger` | 212; 216; 198 | 436; 395; 364 | 0.54 | 80%; 81% | |
+| `efficiency-ramp` | 177; 179; 185 | 326; 274; 281 | 0.64 | 80%; 82% | |
+| `efficiency-mixed` | 391; 284; 288 | 614; 446; 422 | 0.65 | 78%; 83% | |
+| `tiny-updates` | 5,871; 5,535; 5,206 | 6,227; 5,898; 5,480 | 0.94 | | 0.75 times: **missed** |
+
+Both efficiency cases keep 13 to 14 of their 16 cores busy. A fifth to a quarter of the servers' time in `tiny-updates` is the optimizing compiler's.
+Much of the gain needs senders that repeat, for their request tags, which [session keys](../docs/protocol-sessions.md) have replaced.
