@@ -157,3 +157,56 @@ The load generator shares the cores. The servers alone took this CPU time per tr
 
 Both efficiency cases keep 13 to 14 of their 16 cores busy. A fifth to a quarter of the servers' time in `tiny-updates` is the optimizing compiler's.
 Much of the gain needs senders that repeat, for their request tags, which [session keys](../docs/protocol-sessions.md) have replaced.
+
+## Release 0.5.0
+
+`22cc4dc4` (old) and `b461974e` (new) alternated on one 32-core virtual machine (AMD EPYC), with [these commands](../docs/performance.md#methods), whose phases are shorter than the defaults. `one-ledger` was not run, for lack of time.
+The host wait of each round of cases was 617, 708 and 1.6 s for the old release, and 1,646, 2.2 and 2.1 s for the new one, whose rounds had two more cases.
+**So only pair 3 compares them.** The medians would give 2.7 times for `hot-destination`, which is the host's doing.
+
+No check reported a violation. The old check exempted late transfers in `hot-destination` of pairs 1 and 2. An infinite p99 includes arrivals beyond `--max-in-flight`, which were never sent.
+
+### The hot destination
+
+| Run | Each step's completed/s: worst ledger's p99, ms | Server and generator µs at the highest timely step |
+| --- | --- | --- |
+| 1, old | 15,920: 971; 21,670: 2,146; 22,727: 32,899; 8,515: inf; 5,146: inf; 6,081: inf; 5,711: inf; 21,683: inf; 32,136: inf | 1,202; 216 |
+| 1, new | 15,964: 293; 23,765: 301; 20,079: 4,719; 16,388: 11,600; 19,571: inf; 31,294: inf; 25,515: inf; 18,688: inf; 17,795: inf | 851; 137 |
+| 2, old | 7,300: 46,924; 9,103: inf; 11,292: inf; 10,880: inf; 11,306: inf; 12,094: inf; 13,037: inf; 12,377: inf; 18,499: inf |  |
+| 2, new | 15,934: 213; 23,840: 248; 26,686: 219; 28,703: 223; 31,604: 239; 35,145: 264; 38,230: 346; 41,695: 315; 44,710: 692 | 475; 85 |
+| 3, old | 15,979: 229; 23,856: 220; 26,325: 291; 29,036: 412; 31,623: 276; 34,872: 303; 38,258: 330; 42,121: 373; 43,307: 2,343 | 451; 112 |
+| 3, new | 15,911: 191; 23,875: 228; 26,495: 209; 28,903: 221; 31,845: 216; 34,629: 236; 38,653: 272; 41,730: 257; 43,271: 950 | 502; 92 |
+
+- **The target of 1.3 times is missed:** 1.03 by completed transfers, and 1.10 by the offered step. The ramp ended too early to show the new release fail, but its last step completed only 43,271 and 44,710 of 46,500/s, and the target is 54,800.
+- At 42,300/s the worst p99 fell from 373 ms to 315 and 257. At 46,500/s it fell from 2,343 ms to 692 and 950.
+- Operator 0's core thread was the busiest in all runs. In the new release's quiet ones it ran for 67 and 70% of the last step and waited for a core for 24 and 20%, with 25.0 and 25.7 cores busy.
+
+### A stalled leader or member
+
+Only the new release ran these. The rate of 22,000/s was chosen as 60% of an earlier host's limit, and is half of this one's. [The old release's `slow-leader`](stalling-leader.md#measurements) ran on another host.
+
+| Case | Run | Healthy p99, and the worst ledger's, ms | Stalled, ms | Completed/s while stalled | Longest wait, ms |
+| --- | --- | --- | --- | --- | --- |
+| `slow-leader` | 1 | 9,347; 9,634 | 3,320; 3,703 | 27,356 | 4,184 |
+| | 2 | 166; 173 | 332; 391 | 21,916 | 504 |
+| | 3 | 152; 159 | 263; 295 | 21,865 | 402 |
+| `slow-member` | 1 | 19,956; 20,185 | inf; inf | 15,685 | inf |
+| | 2 | 160; 170 | 279; 317 | 21,988 | 436 |
+| | 3 | 154; 161 | 265; 276 | 21,843 | 365 |
+
+In every run the stalled operator gave up the ledger that it led, within 0.8 s of the first stall on the quiet host, and took it back later. Run 1 had collapsed before any stall.
+
+### The efficiency ramp and tiny updates
+
+| Run | Each step's completed/s: p99, ms | Server and generator µs at the highest timely step |
+| --- | --- | --- |
+| 1, old | 14,695: 2,148; 29,859: 530; 40,474: 439; 45,509: 621; 50,021: 958; 51,140: inf; 51,194: inf; 54,832: inf; 54,750: inf; 58,632: inf |  |
+| 1, new | 13,590: 1,925; 30,651: 1,560; 32,050: inf; 31,786: inf; 40,852: inf; 39,527: inf; 42,971: inf; 32,920: inf; 38,879: inf; 38,649: inf |  |
+| 2, old | 13,709: 2,560; 30,336: 1,043; 35,546: 3,754; 30,244: inf; 44,016: inf; 51,108: inf; 46,107: inf; 51,120: inf; 58,364: inf; 60,636: inf |  |
+| 2, new | 14,878: 309; 29,826: 156; 40,499: 291; 47,706: 192; 51,987: 168; 55,857: 200; 60,382: 357; 68,627: 241; 74,483: 327; 83,459: 396 | 151; 42 |
+| 3, old | 14,879: 413; 29,789: 199; 41,647: 341; 47,050: 219; 51,245: 182; 55,904: 206; 61,322: 424; 66,060: 368; 70,191: 960; 79,950: inf | 199; 48 |
+| 3, new | 14,929: 328; 29,781: 164; 42,106: 175; 46,558: 146; 51,450: 186; 55,988: 182; 60,916: 283; 64,804: 499; 75,404: 825; 86,379: 456 | 188; 47 |
+
+The p99 is not monotonic in the rate, so two quiet runs of one commit differ by two steps. The generator was 6 ms late at p99 in the old release's reported step, and 28 and 10 ms in the new one's.
+
+`tiny-updates` ran at the same time on the other 16 cores. Its p99 was 269, 266 and 266 ms for the old release, and 350, 270 and 270 for the new one. The servers took 5,799, 5,503 and 5,341 µs, against 6,058, 5,437 and 5,403.
