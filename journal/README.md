@@ -634,6 +634,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [snapshot-chunk-limit](bugs/snapshot-chunk-limit.md): No node could download a ledger with over 3.05 million wallets that have a recovery key
 - [snapshot-rounds-prolong-outage](bugs/snapshot-rounds-prolong-outage.md): A newcomer refused a large ledger's honest snapshot for 2 blocks
 - [snapshots-hide-diverged-channel](bugs/snapshots-hide-diverged-channel.md): A diverged channel stayed open if every replica of the destination came from a snapshot
+- [splits-starve-limited-destination](bugs/splits-starve-limited-destination.md): A flood of splits starves the transfers to a limited destination
 - [stale-head-blocks-payments](bugs/stale-head-blocks-payments.md): One old header made the Java SDK sign expired requests
 - [stale-nodes-deny-completed-payment](bugs/stale-nodes-deny-completed-payment.md): Nodes that lagged denied a completed payment
 - [stale-unauthorized](bugs/stale-unauthorized.md): A lagging member repeated an outdated `unauthorized`

@@ -74,6 +74,35 @@ class ChannelRateTest {
   }
 
   @Test
+  void floodOfSplitsStarvesNoTransferToTheSlowerDestination() {
+    Scenario scenario = new Scenario(5, 1);
+    List<Address> recipients = List.of(scenario.getWallet(0), scenario.getWallet(2));
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 40));
+    scenario.injectMessage(2, 1, new PeerMessage.ChannelRate(1, 2, 13));
+    List<Answer> answers = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      for (int index = 0; index < 10; index++) {
+        Action action = new Action.Transfer(recipients.getFirst(), 1, 10, "");
+        for (SignedRequest request :
+            List.of(
+                scenario.wallets.signRequest(scenario.getWallet(1), action, 30),
+                scenario.wallets.signMultiTransfer(scenario.getWallet(1), recipients, 1, true))) {
+          submitRequest(scenario, "flooding", request, new ArrayList<>());
+        }
+      }
+      if (round % 4 == 3) {
+        Action action = new Action.Transfer(recipients.getLast(), 1, 10, "");
+        SignedRequest request = scenario.wallets.signRequest(scenario.getWallet(1), action, 30);
+        submitRequest(scenario, "modest", request, answers);
+      }
+      scenario.simulation.runBlocks(0.01);
+    }
+    scenario.simulation.runBlocks(0.14);
+
+    assertThat(answers).hasSize(5).allMatch(Answer.Outcome.class::isInstance);
+  }
+
+  @Test
   void splitToTwoLimitedDestinationsIsNotRefused() {
     Scenario scenario = new Scenario(5, 1);
     List<Address> recipients = List.of(scenario.getWallet(0), scenario.getWallet(2));

@@ -46,6 +46,9 @@ final class DebitLimiter {
     /** Negative after a request with more rows than tokens. */
     double tokenCount = MIN_BURST_DEBITS;
 
+    /** Whether another bucket's request has taken tokens since the last of this one's waiters. */
+    boolean hasLent;
+
     void refillTokens(long nowMicros) {
       tokenCount =
           Math.min(
@@ -58,9 +61,14 @@ final class DebitLimiter {
       return tokenCount >= 1 || nowMicros >= expiryMicros;
     }
 
-    /** The waiters take every token, so a request from another bucket's queue must borrow. */
+    /**
+     * The waiters take every token, so a request from another bucket's queue must borrow. It takes
+     * turns with them.
+     */
     boolean canBorrow(long nowMicros) {
-      return hasToken(nowMicros) || tokenCount > -getBurstSize();
+      refillTokens(nowMicros);
+      return nowMicros >= expiryMicros
+          || (tokenCount > -getBurstSize() && (!hasLent || waiters.isEmpty()));
     }
 
     private double getBurstSize() {
@@ -152,7 +160,8 @@ final class DebitLimiter {
         SignedRequest signed = bucket.waiters.removeNext().signed();
         waitingWeight -= signed.request().getWeight();
         List<Bucket> limits = listBuckets(signed);
-        if (limits.stream().allMatch(limit -> limit.canBorrow(nowMicros))) {
+        if (limits.stream().allMatch(limit -> limit.equals(bucket) || limit.canBorrow(nowMicros))) {
+          limits.forEach(limit -> limit.hasLent = !limit.equals(bucket));
           releaseRequest(signed, limits);
         } else {
           onRefused.accept(signed);

@@ -33,8 +33,7 @@ class CommitWindowTest {
     runSaturated(100, itemMicros, () -> 0);
     Throughput throughput = runSaturated(100, itemMicros, () -> 0);
     assertThat(throughput.itemsPerSecond() * itemMicros).isGreaterThan(0.95 * SECOND_MICROS);
-    assertThat(throughput.maxDelayMicros())
-        .isLessThan(itemMicros <= 100 ? 450_000 : SECOND_MICROS);
+    assertThat(throughput.maxDelayMicros()).isLessThan(itemMicros <= 100 ? 450_000 : SECOND_MICROS);
   }
 
   @ParameterizedTest
