@@ -32,3 +32,12 @@ the diffs of those below, and of the other Java and TypeScript tests the names o
 | The lab's `RecordChecker`, `ReportMerger`, `WalletSweep` | No new exemption | The exempt transfers are the same, and are now counted. A missing shard fails the run, unless it has recorded that it sent nothing |
 | `tools/check_freeze_rule.py` | Matches | Its thresholds are those of `Thresholds`, `BaseSelector` and `BaseSelection`, and its four witness sets follow `WitnessSelection`. Other sets rest on `WitnessesTest`'s sum of the thresholds. It does not model `needsEveryReport`, which only waits longer |
 | [Paid requests](bugs/j41-paid-request-quota.md), [a guessed capture id](bugs/payer-uses-guessed-capture-id.md), [view keys](bugs/view-keys-multiply-update-cost.md), [an underscore](bugs/underscore-name-loses-host-header.md) as limits | **All stay bugs** | The first two entries have the verdicts. The other two name a fix themselves |
+
+## Two waits that a slow restart broke
+
+Both failed once, at a load average of about 150, and the nodes' logs show why. Neither node misbehaved.
+
+| test | cause | replacement |
+| --- | --- | --- |
+| `FormerParticipantIT` | Node 4's restart took long enough for node 3 to get its seats on two other ledgers. The test took their deletion for that of ledger 0 | It waits for ledger 0's |
+| `CheckpointIT.wipedMemberVotesAgain…` | The restart took 4.6 blocks, in which three ledgers froze and rolled back. Their snapshots were then taken after the resumption, so the member needed no skipped block | A second test stops the peers first, and requires the fetch. The first keeps its other assertions |

@@ -39,9 +39,13 @@ class CheckpointIT {
   }
 
   static void waitForEvent(ManagedProcess node, String event) throws Exception {
+    waitForLogText(node, "\"" + event + "\"");
+  }
+
+  static void waitForLogText(ManagedProcess node, String text) throws Exception {
     TestCluster.waitUntil(
-        () -> new CommandRun(List.of(event), 0, Files.readString(node.getFiles().getLogFile()), ""),
-        run -> run.output().contains("\"" + event + "\""));
+        () -> new CommandRun(List.of(text), 0, Files.readString(node.getFiles().getLogFile()), ""),
+        run -> run.output().contains(text));
   }
 
   /** Returns once the chain has a checkpoint that replaces every block so far. */
@@ -81,13 +85,37 @@ class CheckpointIT {
       moveStore(member);
       cluster.runCluster("up").requireSuccess();
       waitForEvent(member, "checkpoint_applied");
+
+      assertDepositIsCredited(cluster, wallet, balance);
+    }
+  }
+
+  /** Running peers could resume in a new epoch, whose snapshots need no skipped block. */
+  @Test
+  void wipedMemberFetchesTheSkippedBlocksThatFollowItsSnapshots() throws Exception {
+    Path wallet = directory.resolve("wallet.key");
+    try (TestCluster cluster = startClusterWithDeposit(wallet)) {
+      long balance = Long.parseLong(cluster.getBalance(wallet));
+      for (ManagedProcess node : cluster.processes.getNodes()) {
+        node.stopProcess();
+      }
+      ManagedProcess member = cluster.processes.getNode(1);
+      moveStore(member);
+      waitForCheckpoint(cluster);
+      member.startProcess();
+      waitForEvent(member, "checkpoint_applied");
+      cluster.runCluster("up").requireSuccess();
       waitForEvent(member, "extracts_fetched");
 
-      cluster.runWallet("deposit", wallet, "--amount", 50).requireSuccess();
-
-      assertThat(cluster.getBalance(wallet)).isEqualTo(Long.toString(balance + 50));
-      cluster.requireCleanAudit();
+      assertDepositIsCredited(cluster, wallet, balance);
     }
+  }
+
+  private static void assertDepositIsCredited(TestCluster cluster, Path wallet, long balance)
+      throws Exception {
+    cluster.runWallet("deposit", wallet, "--amount", 50).requireSuccess();
+    assertThat(cluster.getBalance(wallet)).isEqualTo(Long.toString(balance + 50));
+    cluster.requireCleanAudit();
   }
 
   @Test

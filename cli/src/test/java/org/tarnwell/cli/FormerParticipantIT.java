@@ -85,7 +85,8 @@ class FormerParticipantIT {
         FileTrees.deleteTree(ballast);
       }
 
-      CheckpointIT.waitForEvent(former, "ledger_deleted");
+      // A slow restart of node 4 gives node 3 seats on ledgers 1 and 2, which it also deletes.
+      CheckpointIT.waitForLogText(former, "\"ledger_deleted\",\"ledger\":0,");
       assertThat(getStatus(newcomer).replicas())
           .anyMatch(replica -> replica.ledger() == 0 && replica.backfillHeight() == 0);
       TestCluster.waitUntil(
