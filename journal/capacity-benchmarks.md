@@ -160,7 +160,7 @@ Much of the gain needs senders that repeat, for their request tags, which [sessi
 
 ## Release 0.5.0
 
-`22cc4dc4` (old) and `b461974e` (new) alternated on one 32-core virtual machine (AMD EPYC), with [these commands](../docs/performance.md#methods), whose phases are shorter than the defaults. `one-ledger` was not run, for lack of time.
+`22cc4dc4` (old) and `b461974e` (new) alternated on one 32-core virtual machine (AMD EPYC), with [these commands](../docs/performance.md#methods), whose phases are shorter than the defaults. `one-ledger` ran only in [the second series](#the-second-series).
 The host wait of each round of cases was 617, 708 and 1.6 s for the old release, and 1,646, 2.2 and 2.1 s for the new one, whose rounds had two more cases.
 **So only pair 3 compares them.** The medians would give 2.7 times for `hot-destination`, which is the host's doing.
 
@@ -210,3 +210,43 @@ In every run the stalled operator gave up the ledger that it led, within 0.8 s o
 The p99 is not monotonic in the rate, so two quiet runs of one commit differ by two steps. The generator was 6 ms late at p99 in the old release's reported step, and 28 and 10 ms in the new one's.
 
 `tiny-updates` ran at the same time on the other 16 cores. Its p99 was 269, 266 and 266 ms for the old release, and 350, 270 and 270 for the new one. The servers took 5,799, 5,503 and 5,341 µs, against 6,058, 5,437 and 5,403.
+
+### The second series
+
+`22cc4dc4` (old) and `20a08227` (new) alternated on a fresh 32-core virtual machine, with a steeper and longer ramp. The host wait of each round was 12.3, 9.9 and 0.8 s for the old release, and 6.4, 2.7 and 2.0 s for the new one, whose rounds had two more cases. No round was starved.
+No check reported a violation. The old check marked ledgers as overloaded in every run, and exempted no late transfer.
+
+| Run | `hot-destination` at 16,000, 28,000, 38,500, 42,300, 46,500, 51,200 and 56,300/s. Completed/s: worst ledger's p99, ms | Server and generator µs at the highest timely step |
+| --- | --- | --- |
+| 4, old | 15,849: 226; 27,283: 428; 25,717: 17,302; 34,571: 18,219; 38,328: inf; 40,785: inf; 43,167: inf | 765; 157 |
+| 4, new | 15,926: 193; 27,769: 247; 37,971: 524; 42,080: 328; 37,255: 3,752; 42,578: 6,390; 47,603: inf | 506; 97 |
+| 5, old | 15,888: 206; 27,504: 365; 27,220: 16,122; 33,540: 16,450; 35,626: inf; 41,966: inf; 41,503: inf | 752; 153 |
+| 5, new | 15,912: 195; 27,785: 276; 36,077: 1,163; 34,479: 3,752; 40,133: 6,914; 43,425: 7,176; 47,629: inf | 758; 127 |
+| 6, old | 15,861: 186; 27,599: 317; 26,877: 16,712; 34,998: 15,860; 37,579: inf; 41,282: inf; 42,260: inf | 752; 149 |
+| 6, new | 15,875: 191; 27,703: 262; 37,564: 408; 34,170: 3,408; 39,598: 6,685; 42,708: 7,242; 48,423: inf | 565; 111 |
+
+- The pairs' ratios are 1.54, 1.01 and 1.36, and that of the medians is 1.37. **This does not establish the target of 1.3 times.** No step lies between 28,000 and 38,500/s, so the old limit is anywhere in that interval, and the old release reached 42,121/s on the gradual ramp. No run of the new release met the limit above 44,710/s.
+- At 38,500/s, after that step of 38%, the worst p99 was 16 to 17 s in the old release and 0.4 to 1.2 s in the new one.
+- Operator 0 again had the busiest thread. In the new release it ran for 66 to 68% of the time and waited for a core for 23 to 24%, with 24.6 to 25.4 cores busy at the highest timely step.
+
+| Run | `one-ledger`, each step's completed/s: p99, ms | Server and generator µs in the last step |
+| --- | --- | --- |
+| 4, old | 14,883: 66; 85,306: inf; 93,747: inf | 191; 48 |
+| 4, new | 14,884: 58; 88,998: inf; 97,095: inf | 148; 44 |
+| 5, old | 14,866: 72; 83,343: inf; 93,034: inf | 192; 49 |
+| 5, new | 14,903: 55; 89,418: inf; 99,483: inf | 146; 43 |
+| 6, old | 14,867: 62; 86,168: inf; 94,569: inf | 190; 47 |
+| 6, new | 14,892: 54; 89,990: inf; 98,847: inf | 143; 42 |
+
+The stalls ran at 27,000/s, on the new release only.
+
+| Case | Run | Healthy p99, and the worst ledger's, ms | Stalled, ms | Completed/s while stalled | Longest wait, ms |
+| --- | --- | --- | --- | --- | --- |
+| `slow-leader` | 4 | 212; 221 | 462; 618 | 26,909 | 837 |
+| | 5 | 202; 209 | 488; 590 | 26,822 | 770 |
+| | 6 | 205; 213 | 396; 528 | 26,914 | 741 |
+| `slow-member` | 4 | 206; 213 | 329; 381 | 26,857 | 480 |
+| | 5 | 205; 213 | 316; 371 | 26,851 | 451 |
+| | 6 | 205; 213 | 392; 520 | 26,971 | 813 |
+
+In every run the stalled operator gave up the ledger that it led, and took it back later. The p99 of single seconds was highest in the first two of the stalls, except in run 5 of `slow-member`.
