@@ -139,3 +139,5 @@ Both were suspected of coming from [the early removals](dead-minority-outage.md)
 | 71002352 | `LoadIsNoFault`: missing votes on ledger 7 | A yield on the overloaded ledger 0 drops an update, and [the reload blocks two nodes](bugs/j33-reload-blocks-node.md#without-fraud) that are members of other ledgers | With those accusations suppressed, it fails 3 s later with a stall accusation |
 
 A wrong guess for the second: counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
+
+Two of 1,500 new seeds fail on `20a08227`, and neither is traced: 73000931 (`FreezesEnd`) and 73001448 (`LoadIsNoFault`, a `MISSING_VOTES` accusation). Their messages resemble those of 71000157 and 71002352.
