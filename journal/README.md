@@ -168,7 +168,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
-- [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [derived-id-pays-after-uuid-key](bugs/derived-id-pays-after-uuid-key.md): A gateway's derived id pays again after its UUID key
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
@@ -320,6 +319,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [deposit-repeat-denied-after-rotation](bugs/deposit-repeat-denied-after-rotation.md): The repeat of a completed deposit of 0.3.0 is a conflict after a rotation
 - [deposit-repeat-names-replaced-key](bugs/deposit-repeat-names-replaced-key.md): A deposit id applied twice if its repeat named a replaced key
 - [deposit-signed-after-rotation](bugs/deposit-signed-after-rotation.md): A waiting deposit signed its order after a key rotation, and applied twice
+- [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [derived-id-collisions](bugs/derived-id-collisions.md): Derived ids fell into reserved ranges
 - [descheduled-frame-starves-peers](bugs/descheduled-frame-starves-peers.md): A descheduled frame withheld all peers' frames for up to 25 turns
 - [discarded-branch-loses-payments](bugs/discarded-branch-loses-payments.md): The repair of a chain fork can lose completed payments

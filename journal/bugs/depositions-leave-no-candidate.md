@@ -1,6 +1,6 @@
 # After many depositions, one dead node stalls every ledger
 
-**Status:** open. No fix was attempted.
+**Status:** fixed.
 
 **Found by** a tester, who saw it once. A developer repeated it on real processes.
 
@@ -9,8 +9,12 @@ One of those was killed. Every ledger stalled, and froze repeatedly with the sam
 
 **Cause.** The chain draws only operators with a stake. A deposed operator has none until its administrator runs `operator join` again, and a seat without a candidate stays with its holder.
 
-**Why it stays open.** Seating an operator without a stake would let a member sign with nothing to lose. A quorum of 3 that commits with 2 votes is [unsafe](../commit-rule.md). A node cannot post a new stake by itself, because that takes the account's key.
+**Fix.** A node without a stake that sees a quorum keep an absent or convicted member sends `ProvePresence`. The chain draws the seat among that block's offers, after all staked candidates.
+The account backs the seat, as it does after a returned stake: one stake cannot be spent, and a conviction burns it. An offer needs the same admission as a first stake.
 
-**Test.** `SeatScenariosTest.deadMemberIsReplacedAfterMostOperatorsWereDeposed`, expected to fail.
+**Rejected.** The design review proposed to keep every operator eligible that has redeemed its stake. That would draw stopped nodes, and lock the account of an operator that has left, since a seat without a candidate stays with its holder.
+It also misses an operator whose stake was forfeited. A quorum of 3 that commits with 2 votes is [unsafe](../commit-rule.md).
 
-**Independent review.** Not accepted as a limit. A seat without a stake is undesirable, but possible.
+**What remains.** An operator whose account holds less than one stake has nothing to lose, and gets no seat.
+
+**Tests.** `SeatScenariosTest.deadMemberIsReplacedAfterMostOperatorsWereDeposed`, `StandbyTest`, and `ChainAdmissionTest.registeredOutsiderChangesItsAddressesButOpensNoLedger`.

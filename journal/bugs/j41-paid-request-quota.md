@@ -27,6 +27,13 @@ What is left is a burned fee, which changes what released wallets are debited, o
 **It stays a bug.** The argument shows only that a bounded table must fill, and names two fixes. The set on disk is no new kind of cost: members already keep every id in the history's index,
 and need it whole for an undated id. The second half of the test is avoidable even with a bound: a source with 4,096 rows is refused because of another source's flood, while half of the table is free.
 
+## Policies that were calculated and not built
+
+Both would free that second half, and both lose the 4,096 rows that each of 512 sources now keeps during any flood. A flood can come from any number of ledgers at the same price per row.
+
+- Refuse only the source with the most rows, as the design review proposed: two flooding sources overtake each other in turn, and fill the whole table.
+- Admit a source while it has fewer rows than are free: each flood halves the free rows, so 11 in a row leave fewer than 4,096.
+
 ## Test
 
 `PaymentRequestTest.floodOfPaidRequestsRefusesNoOtherPayer` of the `ledger` module is marked as expected to fail.

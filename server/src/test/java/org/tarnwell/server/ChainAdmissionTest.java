@@ -16,6 +16,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.NodeConsent;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
@@ -65,12 +66,13 @@ class ChainAdmissionTest {
       throws Exception {
     long expiry = fetchFact("/v1/chain").chainHeight() + Limits.MAX_EXPIRY_BLOCKS;
     OrderRequest order = new OrderRequest(account.getPublicKey(), id, expiry, instruction);
+    return submitTransaction(new Transaction.SubmitOrder(order, account.signRecord(order)));
+  }
+
+  private String submitTransaction(Transaction transaction) throws Exception {
     HttpResponse<byte[]> response =
         fixture.sendRequest(
-            fixture.chainPort,
-            "POST",
-            "/v1/transactions",
-            Json.writeValue(new Transaction.SubmitOrder(order, account.signRecord(order))));
+            fixture.chainPort, "POST", "/v1/transactions", Json.writeValue(transaction));
     return response.statusCode() + " " + new String(response.body(), StandardCharsets.UTF_8);
   }
 
@@ -112,6 +114,12 @@ class ChainAdmissionTest {
     Files.delete(anyKey);
 
     requireRefusal(OPENING, outsider);
+    ChainFact.Account account =
+        (ChainFact.Account) fetchFact("/v1/accounts/" + outsider.getPublicKey());
+    MemberPresence offer = new MemberPresence(account.operator().id(), account.chainHeight());
+    assertThat(submitTransaction(new Transaction.ProvePresence(offer, outsider.signRecord(offer))))
+        .startsWith("422")
+        .contains("admitted/");
     assertThat(submitOrder(outsider, id, REGISTRATION)).startsWith("202");
     applyOrder(outsider, new AccountOrder.RegisterOperator("127.0.0.1:2", API_URL));
   }

@@ -388,6 +388,10 @@ public final class Chain {
     return found == null ? null : new ChainFact.Epoch(state.getHeight(), found);
   }
 
+  public @Nullable OperatorRecord findOperator(int operator) {
+    return state.findOperator(operator);
+  }
+
   public ChainFact.Account getAccount(PublicKey key) {
     AccountState account = state.getAccount(key);
     OperatorRecord operator = state.findOperatorByKey(key);

@@ -83,8 +83,11 @@ final class ChainState implements ChainRecords {
   /** The height at which each absent operator became absent. */
   final SortedMap<Integer, Long> absences = new TreeMap<>();
 
-  /** The operators that kept their seats when their redeemed stake was returned. */
+  /** The operators that kept their seats when their redeemed stake was returned, or stood by. */
   final Set<Integer> accountBackedOperators = new TreeSet<>();
+
+  /** The operators without a stake that offered, in the block in progress, to take a seat. */
+  final Set<Integer> blockStandbys = new TreeSet<>();
 
   /** The operators that are declared lost, and convicted or without a presence since. */
   final Set<Integer> lostOperators = new TreeSet<>();
@@ -338,7 +341,12 @@ final class ChainState implements ChainRecords {
   }
 
   boolean isBackedByAccount(OperatorRecord operator) {
-    return accountBackedOperators.contains(operator.id()) && Stakes.needsAccountBacking(operator);
+    // A frozen ledger registers no epoch, so seatCount omits the seats that it has just drawn.
+    return accountBackedOperators.contains(operator.id())
+        && operator.stakedLedgerCount() == 0
+        && (operator.seatCount() > 0
+            || (hasFormatFiveRules()
+                && ledgers.stream().anyMatch(ledger -> ledger.seats.contains(operator.id()))));
   }
 
   void requireBalance(PublicKey key, long amount) {
@@ -433,6 +441,7 @@ final class ChainState implements ChainRecords {
     changedEpochs.clear();
     blockOutcomes.clear();
     blockStakeEvents.clear();
+    blockStandbys.clear();
     blockWitnessSets.clear();
     blockLostMembers.clear();
     capacity.clearChanges();

@@ -116,7 +116,7 @@ final class Removals {
     Long absentAt = state.absences.get(operator.id());
     boolean endsAbsence = absentAt != null && absentAt <= presence.chainHeight();
     if (ledgers.isEmpty() && !endsAbsence) {
-      return null;
+      return prepareStandby(operator, transaction);
     }
     signatures.requireValid(operator.key(), presence, transaction.signature());
     return Effect.createDeferring(
@@ -134,6 +134,19 @@ final class Removals {
             Seats.restoreAbsentSeats(state, operator.id());
           }
         });
+  }
+
+  /** A recent presence that cancels nothing is an offer to take a seat that has no candidate. */
+  private @Nullable Effect prepareStandby(
+      OperatorRecord operator, Transaction.ProvePresence transaction) {
+    if (transaction.presence().chainHeight() + WAIT_BLOCKS < state.getNextHeight()
+        || state.blockStandbys.contains(operator.id())
+        || state.ledgers.stream()
+            .noneMatch(ledger -> Seats.canStandBy(state, ledger, operator.id()))) {
+      return null;
+    }
+    signatures.requireValid(operator.key(), transaction.presence(), transaction.signature());
+    return Effect.createEffect(Priority.ROTATION, 0, () -> state.blockStandbys.add(operator.id()));
   }
 
   /** Vacates the seats whose wait has ended, and those of earlyRemovals; runs at a block's end. */

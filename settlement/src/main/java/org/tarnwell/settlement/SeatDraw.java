@@ -25,12 +25,18 @@ public final class SeatDraw {
    * end of each block, so each of them held a full stake before this draw's seed existed.
    */
   List<Integer> drawOperators(LedgerState ledger, Collection<Integer> excluded, int count) {
-    List<Integer> candidates =
+    return drawCandidates(
+        ledger,
         state.operators.stream()
             .filter(OperatorRecord::isEligible)
             .map(OperatorRecord::id)
             .filter(id -> !excluded.contains(id))
-            .toList();
+            .toList(),
+        count);
+  }
+
+  /** Returns up to count of candidates. */
+  List<Integer> drawCandidates(LedgerState ledger, List<Integer> candidates, int count) {
     if (candidates.isEmpty()) {
       return candidates;
     }

@@ -171,7 +171,7 @@ final class Stakes {
     long stakeAmount = state.parameters.stakeAmount();
     for (int id : List.copyOf(state.accountBackedOperators)) {
       OperatorRecord operator = state.operators.get(id);
-      if (!needsAccountBacking(operator)) {
+      if (!state.isBackedByAccount(operator)) {
         state.accountBackedOperators.remove(id);
       } else if (state.getAccount(operator.getAccountKey()).balance() < stakeAmount) {
         seats.vacateUnstakedSeats(id);
@@ -191,7 +191,7 @@ final class Stakes {
     return state.ledgers.stream().anyMatch(ledger -> ledger.getNextOperator() == operator);
   }
 
-  static boolean needsAccountBacking(OperatorRecord operator) {
+  private static boolean needsAccountBacking(OperatorRecord operator) {
     return operator.seatCount() > 0 && operator.stakedLedgerCount() == 0;
   }
 

@@ -66,8 +66,8 @@ final class SeatScenariosTest {
     scenario.faults.killNode(2, Scenario.UNTIL_HEALED);
     scenario.simulation.runBlocks(15);
 
-    expectFailure(
-        "depositions-leave-no-candidate",
-        () -> assertThat(scenario.listMembers()).doesNotContain(2));
+    assertThat(scenario.listMembers()).doesNotContain(2);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 2))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 }

@@ -109,14 +109,18 @@ public final class TransactionSubmitter {
     if (operator == null || operator.convicted()) {
       return;
     }
+    boolean isUnstaked = operator.stakedLedgerCount() == 0 && !chain.hasResigned(self);
+    boolean isStandby =
+        isUnstaked && chain.listLedgers().stream().anyMatch(ledger -> needsStandby(ledger, self));
+    if (isStandby || (isUnstaked && operator.seatCount() > 0)) {
+      resignations.continueSearch();
+    }
     if (canHoldSeats.getAsBoolean()
         && (operator.absent()
+            || (isStandby && !resignations.isPending() && !chain.hasResigned(self))
             || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self)))) {
       MemberPresence presence = new MemberPresence(self, chain.getHeight());
       submitAfterSync(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
-    }
-    if (operator.seatCount() > 0 && operator.stakedLedgerCount() == 0 && !chain.hasResigned(self)) {
-      resignations.continueSearch();
     }
     int acceptedCount = 0;
     for (LedgerRecord ledger : chain.listLedgers()) {
@@ -138,6 +142,17 @@ public final class TransactionSubmitter {
       }
     }
     submitSuccessionFromReserve(operator);
+  }
+
+  /** Returns whether the newest epoch of ledger lacks self and keeps a member that cannot vote. */
+  private boolean needsStandby(LedgerRecord ledger, int self) {
+    EpochRecord epoch =
+        Objects.requireNonNull(
+            chain.findEpoch(ledger.id(), Math.max(ledger.currentEpoch(), ledger.pendingEpoch())));
+    return !epoch.listParticipants().contains(self)
+        && epoch.listMembers().stream()
+            .map(member -> Objects.requireNonNull(chain.findOperator(member)))
+            .anyMatch(member -> member.absent() || member.convicted());
   }
 
   private void submitRedemptions(LedgerRecord ledger, int self) {

@@ -2,6 +2,7 @@ package org.tarnwell.server.chain;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -34,6 +35,9 @@ public final class OperatorAdmission {
 
   /** Throws {@link ApiException} if transaction needs an admission that its node key lacks. */
   void checkTransaction(Transaction transaction) {
+    if (transaction instanceof Transaction.ProvePresence presence) {
+      checkPresence(presence.presence().operator());
+    }
     if (!(transaction instanceof Transaction.SubmitOrder submission)) {
       return;
     }
@@ -61,7 +65,18 @@ public final class OperatorAdmission {
 
   /** The mempool refuses the opening of an account without an operator. */
   private void checkOpening(PublicKey account) {
-    OperatorRecord operator = chain.getAccount(account).operator();
+    checkFirstStake(chain.getAccount(account).operator());
+  }
+
+  /** Without an absence or a seat, a presence can only be an offer to take a seat. */
+  private void checkPresence(int operatorId) {
+    OperatorRecord operator = chain.findOperator(operatorId);
+    if (operator != null && !operator.absent()) {
+      checkFirstStake(operator);
+    }
+  }
+
+  private void checkFirstStake(@Nullable OperatorRecord operator) {
     if (operator != null
         && operator.id() >= genesisOperatorCount
         && operator.stakedLedgerCount() == 0
