@@ -36,4 +36,12 @@ class JvmCommandTest {
         .contains("-XX:TieredStopAtLevel=1")
         .noneMatch(flag -> flag.startsWith("-Xmn"));
   }
+
+  @Test
+  void nodesOfADenseHostCompileOnlyWhatTheyCall() {
+    assertThat(JvmCommand.createSharedHostFlags(17, 16, 128 << 10, 50_000, 30_000))
+        .filteredOn(flag -> flag.endsWith("AOTCompileEagerly"))
+        .last()
+        .isEqualTo("-XX:-AOTCompileEagerly");
+  }
 }

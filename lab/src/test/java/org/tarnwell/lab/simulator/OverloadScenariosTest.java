@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -158,8 +157,7 @@ class OverloadScenariosTest {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     deliverBacklogBesideSlowDisk(scenario);
     scenario.simulation.runBlocks(4);
-    expectFailure(
-        "long-backlog-accuses-slow-member", () -> assertThat(events).doesNotContain("accusation"));
+    assertThat(events).doesNotContain("accusation");
   }
 
   private static Scenario createSlowScenario(int ledgerCount, int entryMicros) {

@@ -133,12 +133,12 @@ public final class FailureDetector {
   }
 
   private void updateTimeout() {
-    timeoutMicros = computeTimeoutMicros(doublingCount);
+    timeoutMicros = computeTimeoutMicros(peers.getMaxRoundTripMicros(), doublingCount);
   }
 
-  private long computeTimeoutMicros(int doublings) {
+  private long computeTimeoutMicros(long roundTripMicros, int doublings) {
     return Math.clamp(
-        ROUND_TRIPS_PER_TIMEOUT * peers.getMaxRoundTripMicros(),
+        ROUND_TRIPS_PER_TIMEOUT * roundTripMicros,
         timeouts.failoverMicros() << doublings,
         timeouts.failoverMicros() << MAX_DOUBLINGS);
   }
@@ -238,7 +238,12 @@ public final class FailureDetector {
         (isAwaitingMembers || isLeaderUnreachable())
             && progress.hasCommitted(epoch)
             && !areMembersStarting();
-    return probe.onPoll(isWaiting ? proofHeight : MemberProbe.NOT_WAITING, computeTimeoutMicros(0));
+    // A dishonest member gains nothing by a long round trip, since it could answer instead.
+    long roundTripMicros =
+        Math.max(peers.getMaxRoundTripMicros(), peers.getThresholdRoundTripMicros());
+    return probe.onPoll(
+        isWaiting ? proofHeight : MemberProbe.NOT_WAITING,
+        computeTimeoutMicros(roundTripMicros, 0));
   }
 
   /** Returns whether a commit has been due for longer than on an idle ledger. */

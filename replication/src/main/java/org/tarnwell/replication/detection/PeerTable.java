@@ -29,6 +29,10 @@ public final class PeerTable {
     final boolean isMember;
     PeerMessage.@Nullable Status status;
     long statusAtMicros = Long.MIN_VALUE;
+
+    /** The same time on the clock of the heartbeats' timestamps. */
+    long statusTimestampMicros;
+
     long messageAtMicros = Long.MIN_VALUE;
     boolean hasAnswered;
     boolean isUnreachable;
@@ -111,13 +115,14 @@ public final class PeerTable {
     boolean isRestarted = peer.status == null || peer.status.incarnation() != status.incarnation();
     peer.status = status;
     peer.statusAtMicros = clock.getTimeMicros();
+    peer.statusTimestampMicros = clock.getUnscaledClock().getTimeMicros();
     if (status.echo() == incarnation) {
       HeartbeatTiming timing = status.timing();
       peer.hasAnswered = true;
       peer.previousRoundTripMicros = peer.roundTripMicros;
       peer.roundTripMicros =
           Math.clamp(
-              peer.statusAtMicros - timing.echoMicros() - timing.heldMicros(),
+              peer.statusTimestampMicros - timing.echoMicros() - timing.heldMicros(),
               0,
               Integer.MAX_VALUE);
     }
@@ -126,14 +131,14 @@ public final class PeerTable {
 
   /** Returns the timestamps for a heartbeat to recipient, which may be no participant. */
   public HeartbeatTiming createTiming(int recipient, long roundTripMicros, int tipAgeMillis) {
-    long now = clock.getTimeMicros();
+    long now = clock.getUnscaledClock().getTimeMicros();
     Peer peer = findPeer(recipient);
     return peer == null || peer.status == null
         ? new HeartbeatTiming(now, 0, 0, roundTripMicros, timeouts.getPollMicros(), tipAgeMillis)
         : new HeartbeatTiming(
             now,
             peer.status.timing().sentAtMicros(),
-            now - peer.statusAtMicros,
+            now - peer.statusTimestampMicros,
             roundTripMicros,
             timeouts.getPollMicros(),
             tipAgeMillis);
@@ -159,6 +164,15 @@ public final class PeerTable {
   /** Returns the median of the greater of each live peer's last two round trips. */
   public long getMaxRoundTripMicros() {
     return computeMedian(peer -> Math.max(peer.roundTripMicros, peer.previousRoundTripMicros));
+  }
+
+  /** Returns the recent round trip to the slowest member that a vote threshold cannot omit. */
+  long getThresholdRoundTripMicros() {
+    return peers.stream()
+        .filter(peer -> peer.isMember)
+        .mapToLong(peer -> Math.max(peer.roundTripMicros, peer.previousRoundTripMicros))
+        .sorted()
+        .toArray()[record.getThresholds().voteThreshold() - 1];
   }
 
   /** Returns the median of the round trips that the peers report as their own. */

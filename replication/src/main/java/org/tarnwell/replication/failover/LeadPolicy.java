@@ -74,7 +74,7 @@ public final class LeadPolicy {
     this.rules = rules;
     this.peers = peers;
     this.meter = meter;
-    clock = peers.getClock();
+    clock = peers.getClock().getUnscaledClock();
     load = new LoadPolicy(clock);
     reachability = new ReachabilityPolicy(clock, arrivals);
     // An earlier process may have been down for most of the silence.

@@ -113,6 +113,11 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
+  public int getCpuWaitPercent() {
+    return host.getCpuWaitPercent();
+  }
+
+  @Override
   public long getStalledMicros() {
     return host.getStalledMicros();
   }

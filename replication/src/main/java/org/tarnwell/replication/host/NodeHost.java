@@ -105,6 +105,9 @@ public interface NodeHost {
   /** Returns the share of the last half second in which the node's thread was not idle. */
   int getLoadPercent();
 
+  /** Returns the share of recent time in which the node's thread had work, but no core. */
+  int getCpuWaitPercent();
+
   /** Returns the total time in which the process could not run, for reasons outside its threads. */
   long getStalledMicros();
 

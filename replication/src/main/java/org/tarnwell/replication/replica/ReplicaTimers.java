@@ -81,7 +81,9 @@ final class ReplicaTimers {
     Timeouts timeouts = context.getTimeouts();
     clock =
         new RunClock(
-            context::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
+            context::getTimeMicros,
+            Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()),
+            context.host()::getCpuWaitPercent);
     meter =
         new CapacityMeter(
             timeouts,
@@ -96,7 +98,7 @@ final class ReplicaTimers {
             rows.findRow(SilenceTimer.State.class, createKey()), SilenceTimer.State.INITIAL);
     progress = new ProgressTimer(context.getTimeouts(), clock);
     silence = new SilenceTimer(context.getBlockMicros(), storedSilence);
-    censorship = new CensorshipCheck(clock, context.chain()::getHeight);
+    censorship = new CensorshipCheck(clock.getUnscaledClock(), context.chain()::getHeight);
     firstCommit = new FirstCommitTimeout(context.self(), context.getTimeouts(), log, clock);
     chainOutage = new Deadline(clock, 0);
     chainLiveness = new ChainLiveness(context.getBlockMicros() / 1000);

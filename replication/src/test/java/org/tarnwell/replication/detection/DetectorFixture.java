@@ -39,7 +39,8 @@ final class DetectorFixture {
 
   long hostMicros;
   long claimedPollMicros;
-  final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS);
+  int cpuWaitPercent;
+  final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS, () -> cpuWaitPercent);
   final Timeouts timeouts;
   final PeerTable peers;
   final ProgressTimer progress;

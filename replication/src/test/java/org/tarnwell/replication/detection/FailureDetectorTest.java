@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.replication.message.HeartbeatTiming;
 
 class FailureDetectorTest {
   private final DetectorFixture fixture = new DetectorFixture(10 * SECOND);
@@ -47,6 +48,29 @@ class FailureDetectorTest {
     assertThat(detector.findSuspicion()).isNull();
     runFor(400_000);
     assertThat(detector.findSuspicion()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 800000", "50, 800000", "75, 1600000", "100, 12800000"})
+  void waitForACoreProlongsTheTimeoutUpToALimit(int cpuWaitPercent, long expectedMicros) {
+    fixture.cpuWaitPercent = cpuWaitPercent;
+    runFor(SECOND);
+    detector.onLeaderHeard();
+    runFor(expectedMicros - 100);
+    assertThat(detector.findSuspicion()).isNull();
+    runFor(200);
+    assertThat(detector.findSuspicion()).isEqualTo(FailureDetector.Reason.TIMEOUT);
+  }
+
+  @Test
+  void waitForACoreScalesNoTimestampOfAHeartbeat() {
+    fixture.cpuWaitPercent = 90;
+    runFor(SECOND);
+    fixture.receiveStatuses(2);
+    runFor(SECOND);
+    HeartbeatTiming timing = fixture.peers.createTiming(2, 0, 0);
+    assertThat(timing.sentAtMicros()).isEqualTo(2 * SECOND);
+    assertThat(timing.heldMicros()).isEqualTo(SECOND);
   }
 
   @Test

@@ -19,7 +19,7 @@ class LoadPolicyTest {
   private static final Capacity LARGE = new Capacity(true, 4, 30, 20_000, false, 0, 0);
 
   private long hostMicros;
-  private final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS);
+  private final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS, () -> 0);
   private final LoadPolicy policy = new LoadPolicy(clock);
 
   private static Capacity createStalling(int coreCount, int stallPercent, boolean isBusy) {

@@ -382,6 +382,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public int getCpuWaitPercent() {
+    return loadMeter.getCpuWaitPercent();
+  }
+
+  @Override
   public boolean isHeapLow() {
     return HeapUsage.isLow();
   }

@@ -23,6 +23,7 @@ public final class LoadMeter {
   private final CoreLoop loop;
   private Sample previous = readSample();
   private double load;
+  private double cpuWait;
 
   /** Call it on the loop's thread. */
   public LoadMeter(CoreLoop loop) {
@@ -34,20 +35,35 @@ public final class LoadMeter {
     return (int) Math.round(100 * load);
   }
 
+  /** Returns the share of recent time that the thread spent in the run queue. */
+  public int getCpuWaitPercent() {
+    return (int) Math.round(100 * cpuWait);
+  }
+
   private void updateLoad() {
     Sample sample = readSample();
     load = computeLoad(load, previous, sample);
+    cpuWait = computeCpuWait(cpuWait, previous, sample);
     previous = sample;
     loop.runAfter(PERIOD_NANOS, TimeUnit.NANOSECONDS, this::updateLoad);
   }
 
   static double computeLoad(double load, Sample first, Sample second) {
-    double elapsedNanos = Math.max(1, second.timeNanos() - first.timeNanos());
+    long elapsedNanos = second.timeNanos() - first.timeNanos();
     double runNanos = second.runNanos() - first.runNanos();
     double waitNanos = second.waitNanos() - first.waitNanos();
     double busyNanos = runNanos + Math.max(waitNanos, elapsedNanos - PERIOD_NANOS);
+    return averageShare(load, busyNanos, elapsedNanos);
+  }
+
+  static double computeCpuWait(double cpuWait, Sample first, Sample second) {
+    return averageShare(
+        cpuWait, second.waitNanos() - first.waitNanos(), second.timeNanos() - first.timeNanos());
+  }
+
+  private static double averageShare(double share, double partNanos, long elapsedNanos) {
     double weight = 1 - Math.exp(-elapsedNanos / TIME_CONSTANT_NANOS);
-    return load + weight * (Math.clamp(busyNanos / elapsedNanos, 0, 1) - load);
+    return share + weight * (Math.clamp(partNanos / Math.max(1, elapsedNanos), 0, 1) - share);
   }
 
   private static Sample readSample() {

@@ -24,4 +24,21 @@ class LoadMeterTest {
     }
     assertThat(load).isCloseTo(expected, within(0.01));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 200, 0, 0", // Busy with its own work, which a peer can cause.
+    "800, 40, 0, 0", // Stopped or blocked.
+    "200, 20, 180, 0.9"
+  })
+  void countsOnlyTheRunQueueAsAWaitForACore(
+      long elapsedMs, long runMs, long waitMs, double expected) {
+    LoadMeter.Sample sample =
+        new LoadMeter.Sample(elapsedMs * 1_000_000, runMs * 1_000_000, waitMs * 1_000_000);
+    double cpuWait = 0.5;
+    for (int count = 0; count < 50; count++) {
+      cpuWait = LoadMeter.computeCpuWait(cpuWait, new LoadMeter.Sample(0, 0, 0), sample);
+    }
+    assertThat(cpuWait).isCloseTo(expected, within(0.01));
+  }
 }

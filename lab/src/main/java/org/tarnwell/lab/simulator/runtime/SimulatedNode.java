@@ -69,6 +69,7 @@ public final class SimulatedNode {
   private CpuCosts cpuCosts = CpuCosts.ZERO;
   private MachineCosts machineCosts = MachineCosts.ZERO;
   private int coreCount = 1;
+  private int cpuWaitPercent;
   private int minOffloadedItemCount = Integer.MAX_VALUE;
   private long offloadCount;
   private long syncCount;
@@ -133,6 +134,11 @@ public final class SimulatedNode {
   /** Sets the count that the node reports. Its speed follows only from its costs. */
   public void setCoreCount(int count) {
     coreCount = count;
+  }
+
+  /** Sets the result of {@link NodeHost#getCpuWaitPercent}, which by itself delays nothing. */
+  public void setCpuWaitPercent(int percent) {
+    cpuWaitPercent = percent;
   }
 
   /** Makes the node hash its updates of at least count items as if on another thread. */
@@ -581,6 +587,11 @@ public final class SimulatedNode {
     @Override
     public int getLoadPercent() {
       return thread.getLoadPercent();
+    }
+
+    @Override
+    public int getCpuWaitPercent() {
+      return cpuWaitPercent;
     }
 
     @Override
