@@ -198,7 +198,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
 - [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md): A genesis ledger without any copy never resumes, and stalls a peer's recovery
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
-- [long-backlog-accuses-slow-member](bugs/long-backlog-accuses-slow-member.md): A long backlog gets a member with a slow disk accused
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
 - [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md): A base that is lowered beside a frozen peer diverges their channel
 - [majority-with-slow-clocks](bugs/majority-with-slow-clocks.md): A majority whose clocks step back stalls a ledger during a chain outage
@@ -258,6 +257,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [batch-retries-refund-after-review](bugs/batch-retries-refund-after-review.md): A batch retried a row whose refund arrived after the review
 - [batch-review-miscounts-captured-hold](bugs/batch-review-miscounts-captured-hold.md): A capture during the review let an uncovered batch pay in part
 - [blocked-log-pipe](bugs/blocked-log-pipe.md): A log that nobody read stopped the process
+- [busy-cores-freeze-ledgers](bugs/busy-cores-freeze-ledgers.md): Busy cores freeze ledgers without a fault
 - [cancelled-alias-reported-as-expired](bugs/cancelled-alias-reported-as-expired.md): The id that loses the race for a key is reported as expired
 - [captured-hold-keeps-slot](bugs/captured-hold-keeps-slot.md): A fully captured hold kept one of its wallet's 256 slots
 - [catch-up-needs-two-states](bugs/catch-up-needs-two-states.md): A node whose heap held its ledger ran out of memory when it caught up, or imported its genesis
@@ -466,6 +466,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [liquidity-repeat-after-handover](bugs/liquidity-repeat-after-handover.md): After a change of ledger, a liquidity id applies twice or its repeat fails
 - [liquidity-repeat-after-rotation](bugs/liquidity-repeat-after-rotation.md): After a key rotation on a later ledger, a liquidity release applies twice
 - [lone-replay-hides-stall](bugs/lone-replay-hides-stall.md): Replaying nodes reported `degraded` while most members were down
+- [long-backlog-accuses-slow-member](bugs/long-backlog-accuses-slow-member.md): A long backlog gets a member with a slow disk accused
 - [long-history-blocks-refund-and-deposit](bugs/long-history-blocks-refund-and-deposit.md): In a long history, a refund or deposit timed out at every repeat
 - [longer-discarded-branch-forfeits-stake](bugs/longer-discarded-branch-forfeits-stake.md): After the repair of a chain fork, a running operator forfeited its ledger and stake
 - [longer-live-store-hides-later-branch](bugs/longer-live-store-hides-later-branch.md): A longer live store hid a later branch in a node's replaced store

@@ -88,7 +88,7 @@ That looks like the checker's timing, since the ledger had just served a payment
 None of these is traced, and none has a test.
 
 - **Starvation ends in freezes.** Eight servers on two cores at three times their capacity, with 3 s blocks, missed P2's deadline for about 23,000 transfers.
-  It broke no promise about money, and may be [the cascade](bugs/saturated-member-freezes-ledger.md). A restart on starved cores [freezes every ledger too](chain-migration.md#upgrades-under-load).
+  It broke no promise about money, and was not repeated since [starved nodes slow their timers](bugs/busy-cores-freeze-ledgers.md).
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
 
 ## The failing seeds of release 0.4.0
@@ -140,4 +140,4 @@ Both were suspected of coming from [the early removals](dead-minority-outage.md)
 
 A wrong guess for the second: counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
 
-Two of 1,500 new seeds fail on `20a08227`, and neither is traced: 73000931 (`FreezesEnd`) and 73001448 (`LoadIsNoFault`, a `MISSING_VOTES` accusation). Their messages resemble those of 71000157 and 71002352.
+Two of 1,500 new seeds fail on `20a08227`: 73000931 (`FreezesEnd`), which is untraced and resembles 71000157, and 73001448, which is [fixed](bugs/long-backlog-accuses-slow-member.md).

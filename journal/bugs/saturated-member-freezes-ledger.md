@@ -53,6 +53,4 @@ A member with 5 ms per event is still removed as absent, in the first seed tried
 `SaturatedQuorumTest.memberThatIsFiveTimesAsSlowKeepsItsSeat` is marked as expected to fail. `noSeedFreezesBesideASaturatedMember` runs 12 seeds with 3 ms.
 The values of hashes decided which seeds froze, so no single seed can guard the partial fix.
 
-## Busy cores without a dead member
-
-Two scripts of a tester freeze every ledger without a fault: `restart-on-two-cores-freezes` and `idle-start-freezes`. Clients, timers and the warm-up starve the votes. No fix has been tried, and they have no test of their own.
+[Busy cores without a dead member](busy-cores-freeze-ledgers.md) had other causes.

@@ -23,8 +23,9 @@ final class JvmCommand {
 
   /**
    * For a machine with more servers than cores. The optimizing compiler would take longer than all
-   * other work, and neither eager compilation nor verifier threads would find an idle core. Huge pages reduce the TLB misses that
-   * follow each switch between processes. See journal/dense-clusters.md.
+   * other work, and neither eager compilation nor verifier threads would find an idle core. Huge
+   * pages reduce the TLB misses that follow each switch between processes. See
+   * journal/dense-clusters.md.
    */
   private static final List<String> DENSE_FLAGS =
       List.of(
