@@ -49,7 +49,7 @@ public final class LoadMeter {
   }
 
   static double computeLoad(double load, Sample first, Sample second) {
-    long elapsedNanos = second.timeNanos() - first.timeNanos();
+    double elapsedNanos = second.timeNanos() - first.timeNanos();
     double runNanos = second.runNanos() - first.runNanos();
     double waitNanos = second.waitNanos() - first.waitNanos();
     double busyNanos = runNanos + Math.max(waitNanos, elapsedNanos - PERIOD_NANOS);
@@ -57,11 +57,12 @@ public final class LoadMeter {
   }
 
   static double computeCpuWait(double cpuWait, Sample first, Sample second) {
-    return averageShare(
-        cpuWait, second.waitNanos() - first.waitNanos(), second.timeNanos() - first.timeNanos());
+    double waitNanos = second.waitNanos() - first.waitNanos();
+    double elapsedNanos = second.timeNanos() - first.timeNanos();
+    return averageShare(cpuWait, waitNanos, elapsedNanos);
   }
 
-  private static double averageShare(double share, double partNanos, long elapsedNanos) {
+  private static double averageShare(double share, double partNanos, double elapsedNanos) {
     double weight = 1 - Math.exp(-elapsedNanos / TIME_CONSTANT_NANOS);
     return share + weight * (Math.clamp(partNanos / Math.max(1, elapsedNanos), 0, 1) - share);
   }
