@@ -48,6 +48,9 @@ A lag of over 1 s now counts without one, and none of the seeds 1 to 24 freezes.
 
 A member with 5 ms per event is still removed as absent, in the first seed tried. It is saturated even at the longest interval, so pacing cannot help; the ledger would have to move before another member dies.
 
+On real processes, a member that shared its core with 100 busy loops handled a closed connection up to 15 s late. When another member was killed, their four ledgers froze, the longest payment took 18 s, and it lost those seats.
+Its peers had cores, so [their timers](busy-cores-freeze-ledgers.md) ran as usual, and they cannot tell such a member from a dead one that must be replaced as fast.
+
 ## Test
 
 `SaturatedQuorumTest.memberThatIsFiveTimesAsSlowKeepsItsSeat` is marked as expected to fail. `noSeedFreezesBesideASaturatedMember` runs 12 seeds with 3 ms.
