@@ -336,6 +336,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [emptied-mount-point-blocks-chain](bugs/emptied-mount-point-blocks-chain.md): An emptied mount point stopped a restored chain
 - [empty-key-file-after-full-disk](bugs/empty-key-file-after-full-disk.md): A full disk left an empty key file
 - [etcd-log-outgrows-trim](bugs/etcd-log-outgrows-trim.md): The etcd members kept 100,000 blocks in memory
+- [etcd-member-on-new-host](bugs/etcd-member-on-new-host.md): The manual's steps for an etcd member at another address could not work
 - [etcd-member-replacement-fails](bugs/etcd-member-replacement-fails.md): The documented replacement of an etcd member never joined
 - [etcd-name-with-dead-first-address](bugs/etcd-name-with-dead-first-address.md): The chain tried only the first address of an etcd endpoint
 - [etcd-page-never-shrinks](bugs/etcd-page-never-shrinks.md): A page of the etcd journal did not shrink after a timeout
