@@ -168,7 +168,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
-- [derived-id-pays-after-uuid-key](bugs/derived-id-pays-after-uuid-key.md): A gateway's derived id pays again after its UUID key
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
@@ -321,6 +320,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [deposit-signed-after-rotation](bugs/deposit-signed-after-rotation.md): A waiting deposit signed its order after a key rotation, and applied twice
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [derived-id-collisions](bugs/derived-id-collisions.md): Derived ids fell into reserved ranges
+- [derived-id-pays-after-uuid-key](bugs/derived-id-pays-after-uuid-key.md): A gateway's derived id pays again after its UUID key
 - [descheduled-frame-starves-peers](bugs/descheduled-frame-starves-peers.md): A descheduled frame withheld all peers' frames for up to 25 turns
 - [discarded-branch-loses-payments](bugs/discarded-branch-loses-payments.md): The repair of a chain fork can lose completed payments
 - [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
@@ -548,6 +548,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [redraw-counts-stall-twice](bugs/redraw-counts-stall-twice.md): A stall that redrew the quorum could count towards the next redraw
 - [redraw-seats-dead-majority](bugs/redraw-seats-dead-majority.md): A freeze could resume with a majority that is down
 - [refund-empties-operator-account](bugs/refund-empties-operator-account.md): A refunded payment empties the operator's account although no repeat can fit
+- [refund-id-case-pays-twice](bugs/refund-id-case-pays-twice.md): A refund id paid twice in another letter case, beside the gateway
 - [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [refund-pays-before-refusing-receipt](bugs/refund-pays-before-refusing-receipt.md): `wallet refund` paid before it refused another refund's receipt file
 - [refund-pays-over-plain-receipt](bugs/refund-pays-over-plain-receipt.md): `wallet refund` paid before it refused a plain payment's receipt file

@@ -1,22 +1,25 @@
 # A gateway's derived id pays again after its UUID key
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by** an independent tester of [the fix for requests in flight](gateway-key-as-id-misses-request-in-flight.md), on real processes. It is no regression.
+**Found by** an independent tester of [the fix for requests in flight](gateway-key-as-id-misses-request-in-flight.md), on real processes.
 
-**How it shows.** K is a version 4 `Idempotency-Key`, and D is its id from `gateway request-id`.
+**How it showed.** K is a version 4 `Idempotency-Key`, and D the id that the gateway derives from it. Without a fault, `pay --id K` applied, and `pay --id D` paid again, with D from `gateway request-id`. Both SDKs paid K again after the gateway.
 
-- Without a fault: `pay --id K` applies, the gateway answers K with 200, and `pay --id D` pays again, in 4 of 4 runs.
-- `pay --id K` applies, and the gateway is killed with its request in flight. `status --id D` is unknown, and `pay --id D` pays again, in 2 of 2 runs. If the gateway survives, its cancellation commits and K is paid once.
-- The gateway pays K, and the TypeScript SDK, which has no aliases, pays the id K again, in 4 of 4 runs.
+**Cause.** Users had two names for one key. K reached D only in three commands, which computed it themselves. D is a hash, and reaches nothing.
 
-**Cause.** The request that applies does not consume its aliases. D has an outcome only if a request under D commits its cancellation, and D is a hash that does not reveal K.
+**Fix.** K is the only name. Both SDKs derive its aliases wherever they sign or look up an id, so the commands' own resolution, `resolveId` and its timer are gone. Splits, grants, holds and releases follow the same rule.
+`gateway request-id` prints K. D appears only as the id of an outcome that is saved under it, and in a refund's memo. A D that someone hashes by hand is still an id of its own; no release has printed or documented one.
 
-**Proposed fixes.** Neither was tried, for lack of time.
+| rejected option | reason |
+| --- | --- |
+| The gateway signs K | A copy of 0.4.0 that gets the retry pays again, and SDKs would still miss that release's payments |
+| The ledger consumes both ids | A second result per payment. It covers neither the payments of 0.4.0 nor a debit that a repair repeats |
+| Nodes fall back from K to D in their index | They cannot relate the two under a grant, whose ids are hashed into its scope |
 
-- The ledger consumes both ids. That removes the cause, and stores a second result for each such payment.
-- `gateway request-id` prints a UUID key itself, from which the command computes both ids. That does not cover an id D that was computed elsewhere, or the SDK.
+One key went through 14 ordered or concurrent pairs of the gateway, that of 0.4.0, the command line and the TypeScript SDK, as a payment and as a charge of a mandate.
+On a real cluster, 10 of those 28 were paid twice before the fix, and none after it.
 
-Until then, [the manual](../../docs/gateway.md#outcomes-and-retries) tells users to give K as `--id`.
+**Cost.** Such an id adds two ids to the poll that it needed anyway, and a precondition to its request. Version 7 ids are unchanged.
 
-**Test.** `GatewayIdTest.derivedIdIsNotPaidAfterItsKey`, expected to fail.
+**Tests.** `GatewayIdTest`, `GatewayTest.clientIdOfAUuidKeyIsThatKey`, `GatewayIT.commandLineAndGatewayApplyAKeyOnce` and `repeats.test.ts`.

@@ -15,7 +15,7 @@
 - The command first cancels the derived ids. That adds two requests to each such payment, and a gateway of 0.4.0 would answer 402 for a paid key.
 
 **Fix.** Each side signs the other's ids as a [precondition](../../docs/ledger.md#preconditions). The ledger cancels the later request, and its client returns the outcome of the earlier one. A lookup prefers any other outcome to a cancellation.
-Consuming both ids was rejected: it would save a second result for every such payment. That leaves [a later command with the derived id](derived-id-pays-after-uuid-key.md) open.
+Consuming both ids was rejected: it would save a second result for every such payment. [A later command with the derived id](derived-id-pays-after-uuid-key.md) needed another fix.
 
 On a real cluster, a command and the gateway sent each of 10 keys within 45 ms of each other. They made 18 payments before the fix and 10 after it, in one run each.
 

@@ -5,11 +5,16 @@ import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
 import { GrantReader } from "./grant-reader.js";
 import { computeScope, deriveScopedId, type OpenGrant } from "./grants.js";
 import { HistoryReader } from "./history-reader.js";
-import { createRequestId, parseId } from "./ids.js";
+import { createRequestId, listAliases, parseId } from "./ids.js";
 import { readReplacedKeys } from "./key-successions.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import { lookUpResult, OutcomeReader, type RequestResult } from "./outcome-reader.js";
+import {
+  findEquivalentOutcome,
+  lookUpResult,
+  OutcomeReader,
+  type RequestResult,
+} from "./outcome-reader.js";
 import { createRepeatableTransfer, type Payment } from "./payment-fields.js";
 import { FINAL_NONCE, RequestSender } from "./request-sender.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
@@ -122,7 +127,9 @@ export class Grantee {
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
     return lookUpResult(this.deriveId(id), copyOptions(options), async (signal) => {
-      const result = await this.#outcomes.findStatus(this.deriveId(id), signal);
+      const ids = this.#deriveIds(id);
+      const outcome = await findEquivalentOutcome(this.#outcomes, ids, "current", signal);
+      const result = outcome && (await this.#outcomes.completeOutcome(ids.id, outcome, signal));
       if (result && !lacksGrant(result)) return result;
       const resolved = await this.#resolveKey(id, signal);
       return resolved === this ? result : resolved.getStatus(id, { signal });
@@ -137,6 +144,10 @@ export class Grantee {
       const resolved = await this.#resolveKey(undefined, signal);
       return resolved === this ? undefined : resolved.#readOwnGrant(signal);
     });
+  }
+
+  #deriveIds(id: string): { id: string; aliases: string[] } {
+    return { id: this.deriveId(id), aliases: listAliases(id).map((alias) => this.deriveId(alias)) };
   }
 
   async #requireNotFinal(repeat: RequestResult, signal: AbortSignal): Promise<RequestResult> {
@@ -170,14 +181,14 @@ export class Grantee {
     options: CallOptions,
     sendRequest: (
       grantee: Grantee,
-      selectedId: { id: string; isNewId: boolean },
+      selectedId: { id: string; aliases: string[]; isNewId: boolean },
       signal: AbortSignal,
     ) => Promise<RequestResult>,
   ): Promise<RequestResult> {
     const isNewId = callerId === undefined;
     const id = isNewId ? createRequestId() : parseId(callerId);
     return runWithOptions(options, async (signal) => {
-      const result = await sendRequest(this, { id: this.deriveId(id), isNewId }, signal);
+      const result = await sendRequest(this, { ...this.#deriveIds(id), isNewId }, signal);
       if (!lacksGrant(result)) return result;
       let resolved: Grantee;
       try {
@@ -188,7 +199,7 @@ export class Grantee {
         return { id: result.id, status: "unknown", cause };
       }
       if (resolved === this) return result;
-      return sendRequest(resolved, { id: resolved.deriveId(id), isNewId }, signal);
+      return sendRequest(resolved, { ...resolved.#deriveIds(id), isNewId }, signal);
     });
   }
 
@@ -212,7 +223,8 @@ export class Grantee {
   /** A rejection proves nothing, since any key can save one in a scope of its own. */
   async #isGrantScope(id: string | undefined, signal: AbortSignal): Promise<boolean> {
     if (await this.#readOwnGrant(signal)) return true;
-    const outcome = id && (await this.#outcomes.findOutcome(this.deriveId(id), "current", signal));
+    const outcome =
+      id && (await findEquivalentOutcome(this.#outcomes, this.#deriveIds(id), "current", signal));
     return outcome ? outcome.proof.result.kind !== "rejection" : false;
   }
 

@@ -66,6 +66,15 @@ export function computeGatewayId(idempotencyKey: string): string {
   return hex.encode(digest.subarray(0, 16)).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
 
+/**
+ * Returns the ids under which a gateway sends `id` as an Idempotency-Key, in lower and in upper
+ * case. A request with `id` applies only if they are unused, and otherwise gets their outcome.
+ */
+export function listAliases(id: string): string[] {
+  if (/^.{14}([8d]|7.{4}[89ab])/.test(id)) return [];
+  return [...new Set([id, id.toUpperCase()])].map(computeGatewayId);
+}
+
 function formatCodePoint(character: string): string {
   return `U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
 }

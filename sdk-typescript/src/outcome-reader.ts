@@ -5,6 +5,7 @@ import { createPaymentCredential } from "./credentials.js";
 import { ConflictError, hasProblemCode, ProblemError, requireProof } from "./errors.js";
 import { hashRecord, redactResult } from "./hashing.js";
 import type { HistoryPage, HistoryReader } from "./history-reader.js";
+import { listAliases } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import { getLookupId, isPaymentRequestId } from "./payment-request.js";
 import type { CallSpecification } from "./pending-call.js";
@@ -99,7 +100,7 @@ export async function lookUpResult(
   }
 }
 
-/** Returns id and its outcome, or the alias that its cancellation names and that one's. */
+/** Returns the outcome of id or an alias, or the one that it names, with that one's id. */
 export async function resolveOutcome(
   outcomes: Pick<OutcomeReader, "fetchOutcome">,
   id: string,
@@ -108,9 +109,37 @@ export async function resolveOutcome(
 ): Promise<[string, Answer_Outcome]> {
   const { result } = outcome.proof;
   const alias = result.kind === "rejection" && result.request.precondition?.unusedIds[0];
-  return alias
-    ? resolveOutcome(outcomes, alias, await outcomes.fetchOutcome(alias, signal), signal)
-    : [id, outcome];
+  if (alias)
+    return resolveOutcome(outcomes, alias, await outcomes.fetchOutcome(alias, signal), signal);
+  if ("request" in result) return [result.request.id, outcome];
+  return [isPosting(result) ? result.id : id, outcome];
+}
+
+/**
+ * Returns the first outcome of id and aliases that is no cancellation, or else the first
+ * cancellation. The lookups share one poll.
+ */
+export function findEquivalentOutcome(
+  outcomes: Pick<OutcomeReader, "findOutcome">,
+  { id, aliases = listAliases(id) }: { id: string; aliases?: string[] },
+  bound: AbsenceBound,
+  parent: AbortSignal,
+): Promise<Answer_Outcome | undefined> {
+  if (aliases.length === 0) return outcomes.findOutcome(id, bound, parent);
+  return runWithTimeout(Number.POSITIVE_INFINITY, parent, async (signal) => {
+    const lookups = [id, ...aliases].map((other) => outcomes.findOutcome(other, bound, signal));
+    // An early return aborts the remaining lookups.
+    void Promise.allSettled(lookups);
+    let cancellation: Answer_Outcome | undefined;
+    for (const lookup of lookups) {
+      const outcome = await lookup;
+      const result = outcome?.proof.result;
+      if (result && !(result.kind === "rejection" && result.request.action.kind === "cancel"))
+        return outcome;
+      cancellation ??= outcome;
+    }
+    return cancellation;
+  });
 }
 
 export class OutcomeReader {

@@ -45,19 +45,17 @@ export function createRefundMemo(name: string): string {
 export function hasRefundName(memo: string, name: string | undefined): boolean {
   if (name === undefined) return false;
   const savedName = memo.split(NONCE_SEPARATOR)[0] as string;
-  return [
-    [savedName, name],
-    [savedName, toGatewayName(name)],
-    [toGatewayName(savedName), name],
-  ].some(([left, right]) => left?.toLowerCase() === right?.toLowerCase());
+  const isEquivalent = (left: string, right: string) =>
+    listEquivalentNames(left).some((other) => other.toLowerCase() === right.toLowerCase());
+  return isEquivalent(name, savedName) || isEquivalent(savedName, name);
 }
 
-/** Returns the name that a gateway gives a refund whose Idempotency-Key is name's refund id. */
-function toGatewayName(name: string): string {
-  return name.replace(
-    /^(refund \S+ )(.+)$/,
-    (_, prefix, key) => prefix + (mayBeDerivedId(key) ? key : computeGatewayId(key)),
-  );
+/** Returns name, and those of a gateway's refunds whose Idempotency-Key is name's refund id. */
+function listEquivalentNames(name: string): string[] {
+  const [, prefix, key] = /^(refund \S+ )(.+)$/.exec(name) ?? [];
+  if (!key || mayBeDerivedId(key)) return [name];
+  const keys = [key, key.toLowerCase(), key.toUpperCase()];
+  return [name, ...keys.map((spelling) => prefix + computeGatewayId(spelling))];
 }
 
 /** Whether a memo has the form that createRefundMemo returns. */

@@ -2,10 +2,16 @@
 import { v4 } from "uuid";
 import { parseAddress } from "./address.js";
 import { ConflictError, hasProblemCode } from "./errors.js";
+import { listAliases } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import { type OutcomeReader, type RequestResult, resolveOutcome } from "./outcome-reader.js";
+import {
+  findEquivalentOutcome,
+  type OutcomeReader,
+  type RequestResult,
+  resolveOutcome,
+} from "./outcome-reader.js";
 import { computePaidRequestId } from "./payment-request.js";
 import { RequestSigner } from "./request-signer.js";
 import type {
@@ -43,6 +49,8 @@ async function isSuccessful(check: Promise<void> | undefined): Promise<boolean> 
 
 export interface Submission {
   id: string;
+  /** The other ids of the same instruction. Default: listAliases(id). */
+  aliases?: string[];
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
@@ -90,16 +98,27 @@ export class RequestSender {
    * With allowsNonce, the request may have a nonce instead of that check, and its id may be used.
    */
   async signIfUnused(
-    { id, action, isNewId, isFinal, epoch, mayStayUnsent, onSigned, onUnused }: Submission,
+    submission: Submission,
     signal: AbortSignal,
     allowsNonce = false,
   ): Promise<SignedRequest | Answer_Outcome> {
+    const {
+      id,
+      action,
+      isNewId,
+      isFinal,
+      epoch = 0,
+      mayStayUnsent,
+      onSigned,
+      onUnused,
+    } = submission;
+    const { aliases = listAliases(id) } = submission;
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
     // Invalid fields must fail before any wait.
     const fields = normalizeRecord("Request", {
       ...this.#createContent(id, action, isFinal),
-      ...(epoch && { precondition: { epoch, unusedIds: [] } }),
+      ...((epoch > 0 || aliases.length > 0) && { precondition: { epoch, unusedIds: aliases } }),
       expiry: 0n,
     });
     let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
@@ -125,7 +144,12 @@ export class RequestSender {
     const request = { ...fields, expiry };
     const outcome = isNewId
       ? undefined
-      : await this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal);
+      : await findEquivalentOutcome(
+          this.outcomes,
+          { id, aliases },
+          expiry - MAX_EXPIRY_BLOCKS,
+          signal,
+        );
     if (outcome) return outcome;
     if (onUnused) await onUnused();
     return mayStayUnsent || onSigned
@@ -159,6 +183,7 @@ export class RequestSender {
       !onSigned &&
       !this.#wasUnauthorized &&
       id[14] === "7" &&
+      listAliases(id).length === 0 &&
       action.kind !== "withdraw";
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
@@ -185,8 +210,9 @@ export class RequestSender {
     signal: AbortSignal,
     beforeSubmission?: () => Promise<void>,
     epoch?: number,
+    aliases?: string[],
   ): Promise<Answer_Outcome> {
-    const submission = { id, action, isNewId: false, epoch, onSigned: beforeSubmission };
+    const submission = { id, aliases, action, isNewId: false, epoch, onSigned: beforeSubmission };
     while (true) {
       const next = await this.signIfUnused(submission, signal);
       if ("proof" in next) return next;
@@ -249,7 +275,16 @@ export class RequestSender {
         return { id, status: "expired" };
       if (!outcome) await this.#refuseUsedRows(action, signal);
       // A saved cancellation makes expired final, also for a repeat from another machine.
-      outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
+      const aliases = signed.request.precondition?.unusedIds;
+      outcome ??= await this.commitAction(
+        id,
+        { kind: "cancel" },
+        [],
+        signal,
+        undefined,
+        0,
+        aliases,
+      );
       return await this.#completeRequest(signed.request, outcome, signal);
     } catch (cause) {
       if (cause instanceof ConflictError) throw cause;

@@ -13,6 +13,7 @@ import type { NetworkClient } from "./network-client.js";
 import type { StatementRow } from "./origin-resolver.js";
 import {
   type AbsenceBound,
+  findEquivalentOutcome,
   lookUpResult,
   OutcomeReader,
   type RequestResult,
@@ -173,7 +174,7 @@ export class WalletReader {
   }
 
   async #findStatus(id: string, bound: AbsenceBound, signal: AbortSignal) {
-    const own = await this.outcomes.findOutcome(id, bound, signal);
+    const own = await findEquivalentOutcome(this.outcomes, { id }, bound, signal);
     if (!isPaymentRequestId(id)) {
       if (own) return summarizeRows(this.outcomes, id, own, signal);
       const credit = await this.findEarlierFormatCredit(id, signal);

@@ -40,7 +40,7 @@ import {
 import { announceToLedgers, describeUnconfirmed } from "./key-successions.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import type { RequestResult } from "./outcome-reader.js";
+import { findEquivalentOutcome, type RequestResult } from "./outcome-reader.js";
 import {
   checkAmount,
   createRepeatableTransfer,
@@ -205,7 +205,7 @@ export class Wallet extends WalletReader {
   /** The default account changes with the signing key, so a repeat may find that of a former key. */
   #resumeFormerWithdrawal(id: string, amount: bigint, options: CallOptions) {
     return runWithOptions(options, async (signal) => {
-      const outcome = await this.outcomes.findOutcome(id, "current", signal);
+      const outcome = await findEquivalentOutcome(this.outcomes, { id }, "current", signal);
       if (!outcome) return { id, status: "unknown" as const };
       const account = findWithdrawalAccount(outcome.proof.result);
       if (!account || !(await hasBeenSigningKey(this, account, { ...options, signal })))

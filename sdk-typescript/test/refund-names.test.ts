@@ -16,6 +16,8 @@ test("a refund id equals the id that a gateway derives from it", () => {
   assert.ok(isRepeat(GATEWAY_ID, "order-17"));
   assert.ok(isRepeat("order-17", GATEWAY_ID));
   assert.ok(isRepeat("Order-17", "order-17"));
+  assert.ok(isRepeat(GATEWAY_ID, "ORDER-17"));
+  assert.ok(isRepeat("order-17", computeGatewayId("ORDER-17")));
   assert.ok(isRepeat(undefined, undefined));
   assert.ok(!isRepeat(GATEWAY_ID, "order-18"));
   assert.ok(!isRepeat(GATEWAY_ID, computeGatewayId(GATEWAY_ID)));

@@ -1,7 +1,8 @@
 // Repeats across methods, key rotations and reserved ids, and delayed key changes, on one real cluster.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, before, test } from "node:test";
-import { computeBatchUuid, computeRowId } from "../src/ids.js";
+import { computeBatchUuid, computeGatewayId, computeRowId } from "../src/ids.js";
 import {
   ConflictError,
   computeRefundId,
@@ -10,6 +11,7 @@ import {
   createRequestId,
   FormatError,
   formatAccountAddress,
+  Grantee,
   getKeyInfo,
   type NetworkClient,
   type RequestResult,
@@ -691,4 +693,28 @@ test("a rotation with isNewKey completes although the wallet's first entry is un
   const nextKey = createKeyForWallet(wallet.address, "signing");
   assert.equal((await owner.rotateKey(nextKey, { isNewKey: true })).status, "completed");
   assert.equal(await new Wallet(client, nextKey).getBalance(), 1000n);
+});
+
+test("a UUID gets the outcome of the gateway's request with that Idempotency-Key", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const payee = await cluster.createWallet(client, 1);
+  const grantId = createRequestId();
+  await wallet.createGrant({ id: grantId, key: payee.wallet.publicKey, limit: 100n });
+  const grantee = new Grantee(client, payee.key, { payer: wallet.address, grantId });
+  const payment = { to: payee.wallet.address, amount: 5n };
+  for (const payer of [wallet, grantee]) {
+    for (const key of [randomUUID(), randomUUID().toUpperCase()]) {
+      const first = await payer.sendPayment({ ...payment, id: computeGatewayId(key) });
+      const repeat = await payer.sendPayment({ ...payment, id: key });
+      for (const { id, status } of [repeat, await payer.getStatus(key)])
+        assert.deepEqual([id, status], [first.id, "completed"]);
+      await assert.rejects(payer.sendPayment({ ...payment, amount: 6n, id: key }), ConflictError);
+    }
+  }
+  // The gateway's request commits between the lookup and the submission.
+  const id = randomUUID();
+  const onSigned = () => wallet.sendPayment({ ...payment, id: computeGatewayId(id) });
+  const result = await wallet.sendPayment({ ...payment, id }, { onSigned });
+  assert.deepEqual([result.id, result.status], [computeGatewayId(id), "completed"]);
+  assert.equal(await payee.wallet.getBalance(), 25n);
 });

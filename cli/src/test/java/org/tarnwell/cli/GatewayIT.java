@@ -308,7 +308,11 @@ class GatewayIT {
     String commandFirst = UUID.randomUUID().toString();
     String derivedId =
         CommandRun.runMain("gateway", "request-id", "--idempotency-key=order-17").output().strip();
-    for (String chosenId : List.of(gatewayFirst, commandFirst, derivedId)) {
+    String printedId =
+        CommandRun.runMain("gateway", "request-id", "--idempotency-key=" + commandFirst)
+            .output()
+            .strip();
+    for (String chosenId : List.of(gatewayFirst, commandFirst, printedId, derivedId)) {
       cluster
           .runWallet("pay", payerKey, "--to", payee, "--amount", 100, "--id", chosenId)
           .requireSuccess();

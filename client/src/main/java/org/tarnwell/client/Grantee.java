@@ -98,13 +98,15 @@ public final class Grantee {
     return GrantIds.deriveId(scope, id);
   }
 
-  /** As {@link Wallet#resolveId}. Returns the form of {@link #deriveId}. */
-  public CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases) {
-    long deadlineNs = client.computeDeadlineNs();
-    List<UUID> derivedAliases = aliases.stream().map(this::deriveId).toList();
-    return client.runBlocking(
-        () ->
-            client.getRequestTracker().resolveId(reader, deriveId(id), derivedAliases, deadlineNs));
+  /** Returns {@link #deriveId} of id, and then of each of its aliases. */
+  public List<UUID> listEquivalentIds(UUID id) {
+    return RequestIds.prependId(deriveId(id), deriveAliases(id));
+  }
+
+  private List<UUID> deriveAliases(UUID id) {
+    List<UUID> aliases =
+        payer.getAliases().isEmpty() ? RequestIds.listAliases(id) : payer.getAliases();
+    return aliases.stream().map(this::deriveId).toList();
   }
 
   /** Beyond the grant's terms the result is REJECTED: LIMIT_EXCEEDED, NOT_PERMITTED or NO_GRANT. */
@@ -127,7 +129,7 @@ public final class Grantee {
         grantee ->
             grantee
                 .payer
-                .withAliases(payer.getAliases().stream().map(grantee::deriveId).toList())
+                .withAliases(grantee.deriveAliases(id))
                 .submitWithFee(
                     isFinal ? grantee.finalSender : grantee.sender,
                     grantee.deriveId(id),
@@ -158,8 +160,13 @@ public final class Grantee {
     return runRequest(
         id,
         grantee ->
-            grantee.sender.sendOnce(
-                grantee.deriveId(id), new Action.EndGrant(grantId), client.computeDeadlineNs()));
+            grantee
+                .sender
+                .withAliases(grantee.deriveAliases(id))
+                .sendOnce(
+                    grantee.deriveId(id),
+                    new Action.EndGrant(grantId),
+                    client.computeDeadlineNs()));
   }
 
   /** Returns the status of a request of this grant, also after the grant has ended. */
@@ -168,7 +175,10 @@ public final class Grantee {
     return runInGrantScope(
             id,
             deadlineNs,
-            grantee -> grantee.sender.getStatus(grantee.deriveId(id), deadlineNs),
+            grantee ->
+                client
+                    .getRequestTracker()
+                    .getStatus(grantee.reader, grantee.listEquivalentIds(id), deadlineNs),
             result -> result.outcome() == null || result.getReason() == Reason.NO_GRANT)
         .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
   }
@@ -179,7 +189,7 @@ public final class Grantee {
     return runInGrantScope(
         id,
         deadlineNs,
-        grantee -> grantee.findOwnOutcome(id, payer.getAliases(), deadlineNs),
+        grantee -> grantee.findOwnOutcome(id, deadlineNs),
         outcome ->
             outcome.isEmpty()
                 || (outcome.get() instanceof Result.Rejection rejection
@@ -280,8 +290,7 @@ public final class Grantee {
       return true;
     }
     for (UUID id : ids) {
-      Result outcome =
-          Scheduler.awaitResult(findOwnOutcome(id, List.of(), deadlineNs)).orElse(null);
+      Result outcome = Scheduler.awaitResult(findOwnOutcome(id, deadlineNs)).orElse(null);
       if (outcome != null && !(outcome instanceof Result.Rejection)) {
         return true;
       }
@@ -289,13 +298,10 @@ public final class Grantee {
     return false;
   }
 
-  private CompletableFuture<Optional<Result>> findOwnOutcome(
-      UUID id, List<UUID> aliases, long deadlineNs) {
-    RequestTracker tracker = client.getRequestTracker();
-    return resolveId(id, aliases)
-        .thenCompose(
-            usedId ->
-                client.runBlocking(() -> tracker.findConfirmedOutcome(reader, usedId, deadlineNs)))
+  private CompletableFuture<Optional<Result>> findOwnOutcome(UUID id, long deadlineNs) {
+    return client
+        .getRequestTracker()
+        .findConfirmedOutcome(reader, listEquivalentIds(id), deadlineNs)
         .thenApply(outcome -> outcome.map(found -> found.proof().result()));
   }
 

@@ -238,7 +238,7 @@ public final class NetworkClient implements AutoCloseable {
     defaultViewKey = signer;
   }
 
-  private WalletReader getReader(Address address) {
+  WalletReader getReader(Address address) {
     WalletReader reader = readers.get(address);
     Signer viewKey = defaultViewKey;
     return reader != null

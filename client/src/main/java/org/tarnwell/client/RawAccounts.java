@@ -27,7 +27,13 @@ public final class RawAccounts {
         () -> {
           if (chain.retryQuery(() -> chain.getAccount(account), deadlineNs).balance() == 0
               && (id == null
-                  || Scheduler.awaitResult(client.findOutcome(wallet.getAddress(), id))
+                  || Scheduler.awaitResult(
+                          client
+                              .getRequestTracker()
+                              .findConfirmedOutcome(
+                                  client.getReader(wallet.getAddress()),
+                                  RequestIds.listEquivalentIds(id),
+                                  deadlineNs))
                       .isEmpty())) {
             throw new ClientException(
                 ProblemCode.INVALID_TRANSACTION,

@@ -1,9 +1,11 @@
 package org.tarnwell.client;
 
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
@@ -64,7 +66,11 @@ record Refund(
 
   private static boolean isGatewayId(String id, String idempotencyKey) {
     return !RequestIds.mayBeDerivedId(idempotencyKey)
-        && id.equalsIgnoreCase(RequestIds.deriveGatewayId(idempotencyKey).toString());
+        && Stream.of(
+                idempotencyKey,
+                idempotencyKey.toLowerCase(Locale.ROOT),
+                idempotencyKey.toUpperCase(Locale.ROOT))
+            .anyMatch(key -> id.equalsIgnoreCase(RequestIds.deriveGatewayId(key).toString()));
   }
 
   /** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */

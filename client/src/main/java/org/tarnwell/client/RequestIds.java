@@ -4,11 +4,16 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
@@ -56,6 +61,38 @@ public final class RequestIds {
     return VERSION_7_UUID.matcher(idempotencyKey).matches()
         ? UUID.fromString(idempotencyKey)
         : deriveLabelId("key:" + idempotencyKey);
+  }
+
+  /**
+   * Returns the ids under which a gateway sends id as an Idempotency-Key, in lower and in upper
+   * case. A request with id applies only if they are unused, and otherwise gets their outcome.
+   */
+  public static List<UUID> listAliases(UUID id) {
+    if (id.version() == 8
+        || GrantIds.mayBeInScope(id)
+        || (id.version() == 7 && id.variant() == 2)) {
+      return List.of();
+    }
+    return Stream.of(id.toString(), id.toString().toUpperCase(Locale.ROOT))
+        .distinct()
+        .map(RequestIds::deriveGatewayId)
+        .toList();
+  }
+
+  /** Returns id, followed by its {@link #listAliases}. */
+  public static List<UUID> listEquivalentIds(UUID id) {
+    return prependId(id, listAliases(id));
+  }
+
+  static List<UUID> prependId(UUID id, List<UUID> aliases) {
+    return aliases.isEmpty()
+        ? List.of(id)
+        : Stream.concat(Stream.of(id), aliases.stream()).toList();
+  }
+
+  /** Returns the precondition that aliases are unused, or null if there are none. */
+  static @Nullable Precondition createPrecondition(List<UUID> aliases) {
+    return aliases.isEmpty() ? null : new Precondition(0, aliases);
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,11 @@ final class RequestSender {
     this.pending = original.pending;
     this.precondition = precondition;
     this.storedSendCount = original.storedSendCount;
+  }
+
+  /** Returns this sender for one request, with aliases in place of those of its id. */
+  RequestSender withAliases(List<UUID> aliases) {
+    return aliases.isEmpty() ? this : new RequestSender(this, new Precondition(0, aliases));
   }
 
   /** Sends action under an id that was never signed before. */
@@ -207,7 +213,10 @@ final class RequestSender {
   Optional<RequestResult> findRepeat(UUID id, Action action, long deadlineNs)
       throws InterruptedException {
     Request request = createRequest(id, 0, action);
-    Optional<Answer.Outcome> outcome = tracker.findConfirmedOutcome(wallet, id, deadlineNs);
+    Optional<Answer.Outcome> outcome =
+        Scheduler.awaitResult(
+            tracker.findConfirmedOutcome(
+                wallet, RequestTracker.listEquivalentIds(request), deadlineNs));
     if (outcome.isPresent()) {
       return Optional.of(
           Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome.get(), deadlineNs)));
@@ -471,7 +480,9 @@ final class RequestSender {
         .proposeExpiry(ledger, deadlineNs)
         .thenCompose(
             expiry ->
-                (id.version() == 7 && client.getLagDetector().isExpiryAdmitted(ledger, expiry)
+                (id.version() == 7
+                            && id.variant() == 2
+                            && client.getLagDetector().isExpiryAdmitted(ledger, expiry)
                         ? signNewId(id, action, deadlineNs).thenCompose(send)
                         : signAfterLookup(id, action, expiry, deadlineNs, send))
                     .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure)));
@@ -514,8 +525,12 @@ final class RequestSender {
             });
   }
 
-  private Request createRequest(UUID id, long expiry, Action action) {
+  Request createRequest(UUID id, long expiry, Action action) {
     UUID nonce = grant != null && grant.isFinal() ? GrantUse.FINAL_NONCE : null;
-    return new Request(wallet.address(), id, expiry, action, grant, nonce, precondition);
+    Precondition signedPrecondition =
+        precondition != null
+            ? precondition
+            : RequestIds.createPrecondition(RequestIds.listAliases(id));
+    return new Request(wallet.address(), id, expiry, action, grant, nonce, signedPrecondition);
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,10 +9,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.AnswerHandler.Disposition;
@@ -41,8 +42,6 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 /** Drives signed requests to a final, verified status. A timeout gives the status UNKNOWN. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestTracker {
-  private static final long ALIAS_WAIT_MS = 1000;
-
   private static final long LOOKUP_DELAY_NS = 500_000_000;
 
   private final LedgerCaller caller;
@@ -143,8 +142,8 @@ final class RequestTracker {
   }
 
   /**
-   * Follows the outcome of request's id, or calls send if it has none. A ledger remembers an id for
-   * MAX_EXPIRY_BLOCKS, so whatever is saved after the proven absence is still remembered when
+   * Follows the outcome of request's id or an alias, or else calls send. A ledger remembers an id
+   * for MAX_EXPIRY_BLOCKS, so whatever is saved after the proven absence is still remembered when
    * request expires.
    */
   CompletableFuture<RequestResult> runIfAbsent(
@@ -152,9 +151,13 @@ final class RequestTracker {
       Request request,
       long deadlineNs,
       Supplier<CompletableFuture<RequestResult>> send) {
-    return wallet
-        .outcomes()
-        .findOutcome(request.id(), request.expiry() - Limits.MAX_EXPIRY_BLOCKS, deadlineNs)
+    long minChainHeight = request.expiry() - Limits.MAX_EXPIRY_BLOCKS;
+    Map<UUID, CompletableFuture<Optional<Answer.Outcome>>> lookups = new LinkedHashMap<>();
+    for (UUID id : listEquivalentIds(request)) {
+      lookups.put(id, wallet.outcomes().findOutcome(id, minChainHeight, deadlineNs));
+    }
+    return selectOutcome(List.copyOf(lookups.keySet()), lookups::get)
+        .whenComplete((_, _) -> lookups.values().forEach(Scheduler::abandonFuture))
         .thenCompose(
             outcome ->
                 outcome.isPresent()
@@ -188,6 +191,15 @@ final class RequestTracker {
                             ? findOutcomeAtExpiry(wallet, request, deadlineNs)
                             : wallet.outcomes().findOutcome(request.id(), 0, deadlineNs));
               }
+              Optional<Answer.Outcome> own = outcome;
+              outcome =
+                  Scheduler.awaitResult(
+                      selectOutcome(
+                          listEquivalentIds(request),
+                          id ->
+                              id.equals(request.id())
+                                  ? CompletableFuture.completedFuture(own)
+                                  : fetchCurrentOutcome(wallet, id, deadlineNs)));
               if (outcome.isPresent()) {
                 return Scheduler.awaitResult(
                     finishRequest(wallet, request, outcome.get(), deadlineNs));
@@ -243,15 +255,24 @@ final class RequestTracker {
 
   /** Looks up the wallet's own request with id. */
   CompletableFuture<RequestResult> getStatus(WalletReader wallet, UUID id, long deadlineNs) {
-    return scheduler
-        .runBlocking(
-            () -> {
-              Optional<Answer.Outcome> outcome = findCurrentOutcome(wallet, id, deadlineNs);
-              return outcome.isEmpty()
-                  ? createAbsent(id)
-                  : Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
-            })
+    return getStatus(wallet, RequestIds.listEquivalentIds(id), deadlineNs);
+  }
+
+  /** As above, for an id followed by its aliases. */
+  CompletableFuture<RequestResult> getStatus(WalletReader wallet, List<UUID> ids, long deadlineNs) {
+    UUID id = ids.getFirst();
+    return selectOutcome(ids, candidate -> fetchCurrentOutcome(wallet, candidate, deadlineNs))
+        .thenCompose(
+            outcome ->
+                outcome.isEmpty()
+                    ? CompletableFuture.completedFuture(createAbsent(id))
+                    : finishOutcome(wallet, id, outcome.get(), deadlineNs))
         .exceptionally(failure -> createUnknown(id, null, failure));
+  }
+
+  private CompletableFuture<Optional<Answer.Outcome>> fetchCurrentOutcome(
+      WalletReader wallet, UUID id, long deadlineNs) {
+    return scheduler.runBlocking(() -> findCurrentOutcome(wallet, id, deadlineNs));
   }
 
   /** Implements {@link Wallet#findDebitedPayment}. */
@@ -277,36 +298,28 @@ final class RequestTracker {
         : Optional.of(Scheduler.awaitResult(finishOutcome(reader, id, debit.get(), deadlineNs)));
   }
 
-  /**
-   * Returns the first of id and aliases with an outcome other than a cancellation, or else a
-   * cancelled alias, or else id.
-   */
-  UUID resolveId(WalletReader wallet, UUID id, List<UUID> aliases, long deadlineNs)
-      throws InterruptedException {
-    List<UUID> others = aliases.stream().filter(alias -> !alias.equals(id)).distinct().toList();
-    List<CompletableFuture<Optional<Answer.Outcome>>> lookups =
-        others.stream().map(alias -> wallet.outcomes().findOutcome(alias, 0, deadlineNs)).toList();
-    try {
-      Scheduler.awaitResult(
-          CompletableFuture.allOf(lookups.toArray(CompletableFuture[]::new))
-              .completeOnTimeout(null, ALIAS_WAIT_MS, TimeUnit.MILLISECONDS));
-      UUID defaultId = id;
-      for (int index = 0; index < others.size(); index++) {
-        CompletableFuture<Optional<Answer.Outcome>> lookup = lookups.get(index);
-        // An absence needs a majority of the members, and the outcome of id only one node.
-        if ((!lookup.isDone() || Scheduler.awaitResult(lookup).isPresent())
-            && isUncancelled(findCurrentOutcome(wallet, id, deadlineNs))) {
-          return id;
-        }
-        if (isUncancelled(Scheduler.awaitResult(lookup))) {
-          return others.get(index);
-        }
-        defaultId = Scheduler.awaitResult(lookup).isPresent() ? others.get(index) : defaultId;
-      }
-      return defaultId;
-    } finally {
-      lookups.forEach(Scheduler::abandonFuture);
+  /** Returns the id of request, followed by its aliases. */
+  static List<UUID> listEquivalentIds(Request request) {
+    Precondition precondition = request.precondition();
+    return precondition == null
+        ? RequestIds.listEquivalentIds(request.id())
+        : RequestIds.prependId(request.id(), precondition.unusedIds());
+  }
+
+  /** Returns the first outcome of ids that is no cancellation, or else the first cancellation. */
+  private static CompletableFuture<Optional<Answer.Outcome>> selectOutcome(
+      List<UUID> ids, Function<UUID, CompletableFuture<Optional<Answer.Outcome>>> lookup) {
+    CompletableFuture<Optional<Answer.Outcome>> first = lookup.apply(ids.getFirst());
+    if (ids.size() == 1) {
+      return first;
     }
+    return first.thenCompose(
+        outcome ->
+            isUncancelled(outcome)
+                ? first
+                : selectOutcome(ids.subList(1, ids.size()), lookup)
+                    .thenApply(
+                        other -> outcome.isEmpty() || isUncancelled(other) ? other : outcome));
   }
 
   private static boolean isUncancelled(Optional<Answer.Outcome> outcome) {
@@ -352,6 +365,13 @@ final class RequestTracker {
   Optional<Answer.Outcome> findConfirmedOutcome(WalletReader wallet, UUID id, long deadlineNs)
       throws InterruptedException {
     return findConfirmedOutcome(wallet, id, createHandler(wallet, id), deadlineNs);
+  }
+
+  /** As above, for an id followed by its aliases. */
+  CompletableFuture<Optional<Answer.Outcome>> findConfirmedOutcome(
+      WalletReader wallet, List<UUID> ids, long deadlineNs) {
+    return selectOutcome(
+        ids, id -> scheduler.runBlocking(() -> findConfirmedOutcome(wallet, id, deadlineNs)));
   }
 
   /** A majority's NOT_FOUND includes an honest one, which follows a linearizable read. */
@@ -421,7 +441,7 @@ final class RequestTracker {
         (usedId, resolved) -> followOutcome(wallet, usedId, resolved, deadlineNs));
   }
 
-  /** Passes finish id and its outcome, or the alias that its cancellation names and that one's. */
+  /** Passes finish the outcome of id or an alias, or the one that it names, with that one's id. */
   private CompletableFuture<RequestResult> resolveOutcome(
       WalletReader wallet,
       UUID id,
@@ -435,7 +455,10 @@ final class RequestTracker {
       return fetchOutcome(wallet, alias, deadlineNs)
           .thenCompose(used -> resolveOutcome(wallet, alias, used, deadlineNs, finish));
     }
-    return finish.apply(id, outcome);
+    if (outcome.proof().result() instanceof Result.Posting entry) {
+      return finish.apply(entry.id(), outcome);
+    }
+    return finish.apply(saved == null ? id : saved.id(), outcome);
   }
 
   private CompletableFuture<RequestResult> followOutcome(

@@ -28,7 +28,6 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -122,9 +121,8 @@ public final class Wallet {
   }
 
   /**
-   * Returns this wallet for one request, which another client may be sending under one of at most 2
-   * aliases. If both name the other's id, only one applies, and both get its result. Take the id
-   * from {@link #resolveId}, since the ledger compares only the last 60 blocks.
+   * Returns this wallet for one request, whose id a gateway has derived from an Idempotency-Key.
+   * aliases holds that key if it is an id too. Only one of them applies, and both get its result.
    */
   public Wallet withAliases(List<UUID> aliases) {
     return new Wallet(this, maxFee, hasAtomicBatches, List.copyOf(aliases));
@@ -148,7 +146,8 @@ public final class Wallet {
     RequestSender.refuseRequestId(id, action);
     return client
         .chooseExpiry(getAddress().ledger())
-        .thenApply(expiry -> signRequest(id, expiry, action));
+        .thenApply(
+            expiry -> SignedRequest.signRequest(signer, sender.createRequest(id, expiry, action)));
   }
 
   /**
@@ -192,27 +191,7 @@ public final class Wallet {
    * a payment request or to the recovery key fails with {@link ReservedIdException}.
    */
   public CompletableFuture<RequestResult> submitOnce(UUID id, Action action) {
-    return sendOnce(sender, id, action, client.computeDeadlineNs());
-  }
-
-  private CompletableFuture<RequestResult> sendOnce(
-      RequestSender requests, UUID id, Action action, long deadlineNs) {
-    if (aliases.isEmpty() || aliases.stream().allMatch(id::equals)) {
-      return requests.sendOnce(id, action, deadlineNs);
-    }
-    return client.runRequest(
-        id,
-        () -> {
-          RequestSender exclusive = new RequestSender(requests, new Precondition(0, aliases));
-          RequestResult result = Scheduler.awaitResult(exclusive.sendOnce(id, action, deadlineNs));
-          ResultProof cancellation = result.outcome();
-          if (result.status() != RequestResult.Status.EXPIRED || cancellation == null) {
-            return result;
-          }
-          reader.outcomes().requireUpdate(cancellation.header().getHeader().height());
-          UUID usedId = client.getRequestTracker().resolveId(reader, id, aliases, deadlineNs);
-          return requests.findRepeat(usedId, action, deadlineNs).orElse(result);
-        });
+    return sender.withAliases(aliases).sendOnce(id, action, client.computeDeadlineNs());
   }
 
   /**
@@ -227,7 +206,8 @@ public final class Wallet {
   }
 
   CompletableFuture<RequestResult> submitWithFee(
-      RequestSender requests, UUID id, long amount, LongFunction<Action> createAction) {
+      RequestSender original, UUID id, long amount, LongFunction<Action> createAction) {
+    RequestSender requests = original.withAliases(aliases);
     long deadlineNs = client.computeDeadlineNs();
     return getFee()
         .thenCompose(
@@ -235,7 +215,7 @@ public final class Wallet {
               long limit = getFeeLimit(amount);
               Action action = createAction.apply(limit);
               return fee <= limit
-                  ? sendOnce(requests, id, action, deadlineNs)
+                  ? requests.sendOnce(id, action, deadlineNs)
                   : client.runBlocking(
                       () ->
                           requests
@@ -271,17 +251,6 @@ public final class Wallet {
     Action.Transfer transfer =
         new Action.Transfer(payment.recipient(), payment.amount(), 0, payment.memo());
     return client.runBlocking(() -> sender.findRepeat(id, transfer, deadlineNs));
-  }
-
-  /**
-   * Returns the id under which to send or look up a request that another client may have sent under
-   * one of aliases: the first with an outcome, unless id has one, and otherwise id. A cancellation
-   * yields to any other outcome.
-   */
-  public CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases) {
-    long deadlineNs = client.computeDeadlineNs();
-    return client.runBlocking(
-        () -> client.getRequestTracker().resolveId(reader, id, aliases, deadlineNs));
   }
 
   /**

@@ -181,10 +181,12 @@ final class FakeNetwork implements AutoCloseable {
         }
         yield switch (request.action()) {
           case Action.Transfer claim when LegacyClaims.isClaim(claim.recipient()) ->
-              ledger.saveOutcome(id, new Result.Rejection(request, Reason.UNKNOWN_LEDGER));
-          case Action.CreateGrant _ -> ledger.saveOutcome(id, new Result.GrantOutcome(request));
+              ledger.saveOutcome(
+                  id, new Result.Rejection(request.removeNonce(), Reason.UNKNOWN_LEDGER));
+          case Action.CreateGrant _ ->
+              ledger.saveOutcome(id, new Result.GrantOutcome(request.removeNonce()));
           case Action.EndGrant _ ->
-              ledger.saveOutcome(id, new Result.Rejection(request, Reason.NO_GRANT));
+              ledger.saveOutcome(id, new Result.Rejection(request.removeNonce(), Reason.NO_GRANT));
           case Action.Transfer transfer ->
               ledger.applyTransfer(request, ledgers.get(transfer.recipient().ledger()));
           case Action.MultiTransfer _ -> ledger.applyRows(request, ledgers);
@@ -199,8 +201,7 @@ final class FakeNetwork implements AutoCloseable {
                       new Address(ledger.id, account),
                       0,
                       ""));
-          case Action.Cancel _ ->
-              ledger.saveOutcome(id, new Result.Rejection(request, Reason.EXPIRED));
+          case Action.Cancel _ -> ledger.saveCancellation(request);
           case Action.KeyChange change ->
               ledger.saveOutcome(
                   id,

@@ -1,9 +1,9 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** An Idempotency-Key, and the id that a gateway derives from it. */
 class GatewayIdTest extends NetworkFixture {
@@ -31,16 +32,15 @@ class GatewayIdTest extends NetworkFixture {
             call.call() instanceof Call.Submit submit
                 && submit.request().request().id().equals(delayedId),
         FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
-    CompletableFuture<RequestResult> delayed = sendPayment(delayedId, paidId);
+    CompletableFuture<RequestResult> delayed = sendPayment(delayedId);
     waitUntil(() -> listSubmissions().findAny().isPresent());
-    assertThat(sendPayment(paidId, delayedId).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(sendPayment(paidId).join().status()).isEqualTo(Status.COMPLETED);
     network.behaviors.clear();
 
-    assertThat(List.of(delayed.join(), sendPayment(delayedId, paidId).join()))
+    assertThat(List.of(delayed.join(), sendPayment(delayedId).join()))
         .allMatch(result -> result.status() == Status.COMPLETED && result.id().equals(paidId));
-    assertThat(wallet.resolveId(delayedId, List.of(paidId)).join()).isEqualTo(paidId);
 
-    // These callers do not know the other id.
+    // These callers pass no alias.
     assertThat(
             List.of(
                 wallet.getStatus(delayedId).join(),
@@ -50,20 +50,38 @@ class GatewayIdTest extends NetworkFixture {
     assertThat(listPayments()).hasSize(1);
   }
 
-  @Test
-  void derivedIdIsNotPaidAfterItsKey() {
-    assertThat(sendPayment(KEY, GATEWAY_ID).join().status()).isEqualTo(Status.COMPLETED);
-    assertThat(sendPayment(KEY, GATEWAY_ID).join().id()).isEqualTo(KEY);
-    assertThat(listPayments()).hasSize(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keyIsNotPaidAfterAnEarlierReleasesGateway(boolean isUpperCase) {
+    String key = isUpperCase ? KEY.toString().toUpperCase(Locale.ROOT) : KEY.toString();
+    UUID gatewayId = RequestIds.deriveGatewayId(key);
+    wallet.sendPayment(gatewayId, RECIPIENT, 5, "").join();
+    SignedRequest prepared = wallet.preparePayment(KEY, RECIPIENT, 5, "").join();
 
-    // A caller with only GATEWAY_ID cannot compute KEY.
-    sendPayment(GATEWAY_ID, RequestIds.deriveGatewayId(GATEWAY_ID.toString())).join();
-    expectFailure("derived-id-pays-after-uuid-key", () -> assertThat(listPayments()).hasSize(1));
+    assertThat(
+            List.of(
+                wallet.getStatus(KEY).join(),
+                client.getStatus(prepared.request()).join(),
+                wallet.checkPaymentId(KEY, new Payment(RECIPIENT, 5, "")).join().orElseThrow(),
+                wallet.sendPayment(KEY, RECIPIENT, 5, "").join(),
+                client.sendIfAbsent(prepared).join()))
+        .allMatch(result -> result.status() == Status.COMPLETED && result.id().equals(gatewayId));
+    assertFailsWith(wallet.sendPayment(KEY, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
+    assertFailsWith(
+        wallet.submitSplit(KEY, List.of(new Payment(RECIPIENT, 5, ""))), ProblemCode.CONFLICT);
+    assertThat(listPayments()).hasSize(1);
   }
 
   @Test
-  void idThatIsItsOwnAliasIsSignedWithoutAPrecondition() {
-    sendPayment(ID, ID).join();
+  void gatewayGetsTheOutcomeOfItsKey() {
+    sendPayment(KEY).join();
+    assertThat(sendPayment(GATEWAY_ID).join().id()).isEqualTo(KEY);
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void idOfVersionSevenIsSignedWithoutAPrecondition() {
+    sendPayment(RequestIds.createId()).join();
     assertThat(listSubmissions())
         .isNotEmpty()
         .allMatch(signed -> signed.request().precondition() == null);
@@ -75,14 +93,15 @@ class GatewayIdTest extends NetworkFixture {
     Action capture = new Action.Transfer(RECIPIENT, 5, 1, "");
     Request request = new Request(wallet.getAddress(), grantee.deriveId(GATEWAY_ID), 130, capture);
     Result debit = source.applyTransfer(request, network.ledgers.get(1)).proof().result();
-    assertThat(grantee.withAliases(List.of(GATEWAY_ID)).findOutcome(KEY).join()).contains(debit);
+    assertThat(grantee.findOutcome(KEY).join()).contains(debit);
+    assertThat(grantee.sendPayment(KEY, RECIPIENT, 5, "").join().id()).isEqualTo(request.id());
+    assertThat(listSubmissions()).isEmpty();
   }
 
-  private CompletableFuture<RequestResult> sendPayment(UUID id, UUID alias) {
-    List<UUID> aliases = List.of(alias);
-    return wallet
-        .withAliases(aliases)
-        .sendPayment(wallet.resolveId(id, aliases).join(), RECIPIENT, 5, "");
+  /** Sends GATEWAY_ID as the gateway does, and any other id as every other client does. */
+  private CompletableFuture<RequestResult> sendPayment(UUID id) {
+    return (id.equals(GATEWAY_ID) ? wallet.withAliases(List.of(KEY)) : wallet)
+        .sendPayment(id, RECIPIENT, 5, "");
   }
 
   @Test
@@ -90,7 +109,9 @@ class GatewayIdTest extends NetworkFixture {
     client.getWallet(1, RECIPIENT_KEY).sendPayment(ID, wallet.getAddress(), 500, "").join();
     Result.Posting credit = wallet.findCredit(ID, RECIPIENT).join();
     wallet.refundOnce(credit, 5, GATEWAY_ID.toString()).join();
-    assertThat(wallet.refundOnce(credit, 5, KEY.toString()).join().isRepeat()).isTrue();
+    for (String key : List.of(KEY.toString(), KEY.toString().toUpperCase(Locale.ROOT))) {
+      assertThat(wallet.refundOnce(credit, 5, key).join().isRepeat()).isTrue();
+    }
     wallet
         .refundOnce(credit, 5, RequestIds.deriveGatewayId(GATEWAY_ID.toString()).toString())
         .join();

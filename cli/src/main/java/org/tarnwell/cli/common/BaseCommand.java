@@ -1,6 +1,5 @@
 package org.tarnwell.cli.common;
 
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -151,25 +150,6 @@ public abstract class BaseCommand implements Callable<Integer> {
       }
       throw failure;
     }
-  }
-
-  /** Runs command after {@link IdOption#adoptGatewayId}, whose timeout is an unknown result. */
-  protected final int runWithResolvedId(
-      IdOption id, IdOption.Resolver resolver, CommandBody command) throws IOException {
-    int exitCode =
-        reportTimeoutAsUnknown(
-            id.getId(),
-            () -> {
-              id.adoptGatewayId(resolver);
-              return EXIT_SUCCESS;
-            });
-    return exitCode == EXIT_SUCCESS ? command.runCommand() : exitCode;
-  }
-
-  /** Returns an exit code. */
-  @FunctionalInterface
-  protected interface CommandBody {
-    int runCommand() throws IOException;
   }
 
   /** Passes the value of a chain account's order to printer, or reports a timeout as unknown. */

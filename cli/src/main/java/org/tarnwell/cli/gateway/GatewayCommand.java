@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
@@ -132,13 +131,13 @@ public final class GatewayCommand extends BaseCommand {
         description = "The value of the header.")
     private String idempotencyKey;
 
-    record RequestId(UUID id) {}
+    record RequestId(String id) {}
 
     @Override
     public Integer call() {
       try {
-        UUID id = IdempotencyKeys.parseKey(idempotencyKey.strip());
-        return printResult(new RequestId(id), id.toString());
+        String id = IdempotencyKeys.formatClientId(idempotencyKey.strip());
+        return printResult(new RequestId(id), id);
       } catch (IllegalArgumentException invalid) {
         throw createUsageError("--idempotency-key: " + invalid.getMessage());
       }

@@ -41,12 +41,12 @@ import org.tarnwell.server.http.ApiException;
 record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallets wallets) {
   Outcome sendPayment(Input input) {
     NewPayment body = input.getBody(NewPayment.class);
-    Wallet wallet = wallets.getWallet(input).withAliases(input.listIdAliases());
+    Wallet wallet = getSender(input);
     Payment payment = new Payment(body.to(), body.amount(), getMemo(body.memo()));
     try {
       return awaitOutcome(
           wallet.sendPayment(
-              resolveId(input), payment.recipient(), payment.amount(), payment.memo()));
+              input.getRequestId(), payment.recipient(), payment.amount(), payment.memo()));
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof ClientException denial
           && denial.getCode() == ProblemCode.UNAUTHORIZED) {
@@ -67,7 +67,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
             .map(row -> new Payment(row.to(), row.amount(), getMemo(row.memo())))
             .toList();
     List<Outcome> outcomes =
-        wallets.getWallet(input).submitSplit(id, rows).join().stream()
+        getSender(input).submitSplit(id, rows).join().stream()
             .map(GatewayPayments::createOutcome)
             .toList();
     if (outcomes.stream().allMatch(row -> row.id().equals(id))) {
@@ -96,10 +96,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   Outcome sendWithdrawal(Input input) {
     NewWithdrawal body = input.getBody(NewWithdrawal.class);
     return awaitOutcome(
-        wallets
-            .getWallet(input)
-            .withAliases(input.listIdAliases())
-            .withdrawFunds(resolveId(input), body.account(), body.amount()));
+        getSender(input).withdrawFunds(input.getRequestId(), body.account(), body.amount()));
   }
 
   Outcome refundPayment(Input input) {
@@ -143,13 +140,12 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   }
 
   private Outcome sendTerms(Input input, GrantTerms terms) {
-    return awaitOutcome(
-        wallets.getWallet(input).getGrants().createGrant(input.getRequestId(), terms));
+    return awaitOutcome(getSender(input).getGrants().createGrant(input.getRequestId(), terms));
   }
 
   Outcome revokeGrant(Input input) {
     return awaitOutcome(
-        wallets.getWallet(input).getGrants().revokeGrant(input.getRequestId(), parseId(input)));
+        getSender(input).getGrants().revokeGrant(input.getRequestId(), parseId(input)));
   }
 
   /** A grant must not pass for a hold, since it reserves nothing. */
@@ -173,7 +169,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
         getGrantee(input)
             .withAliases(input.listIdAliases())
             .sendPayment(
-                resolveGranteeId(input),
+                input.getRequestId(),
                 getPayee(input, body.to()),
                 body.amount(),
                 getMemo(body.memo())));
@@ -186,7 +182,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
         getGrantee(input)
             .withAliases(input.listIdAliases())
             .captureHold(
-                resolveGranteeId(input),
+                input.getRequestId(),
                 getPayee(input, body.to()),
                 body.amount(),
                 getMemo(body.memo()),
@@ -194,15 +190,12 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   }
 
   Outcome releaseHold(Input input) {
-    return awaitOutcome(getGrantee(input).releaseGrant(input.getRequestId()));
+    return awaitOutcome(
+        getGrantee(input).withAliases(input.listIdAliases()).releaseGrant(input.getRequestId()));
   }
 
-  private UUID resolveId(Input input) {
-    return wallets.getWallet(input).resolveId(input.getRequestId(), input.listIdAliases()).join();
-  }
-
-  private UUID resolveGranteeId(Input input) {
-    return getGrantee(input).resolveId(input.getRequestId(), input.listIdAliases()).join();
+  private Wallet getSender(Input input) {
+    return wallets.getWallet(input).withAliases(input.listIdAliases());
   }
 
   private Grantee getGrantee(Input input) {

@@ -14,15 +14,23 @@ final class IdempotencyKeys {
     return RequestIds.deriveGatewayId(removeQuotes(header));
   }
 
-  /**
-   * Returns the key itself if it is a UUID that another client, and no gateway, may have used as an
-   * id.
-   */
+  /** Returns the key itself if another client may have used it as the id of this request. */
   static List<UUID> listAliases(String header) {
     String key = removeQuotes(header);
-    return key.matches(UUID_PATTERN) && !RequestIds.mayBeDerivedId(key)
+    return key.matches(UUID_PATTERN) && !RequestIds.listAliases(UUID.fromString(key)).isEmpty()
         ? List.of(UUID.fromString(key))
         : List.of();
+  }
+
+  /**
+   * Returns the id that names the request in every other client. A derived id has no aliases, so it
+   * would miss a request under the key.
+   */
+  static String formatClientId(String header) {
+    UUID id = parseKey(header);
+    return listAliases(header).stream().anyMatch(key -> RequestIds.listAliases(key).contains(id))
+        ? removeQuotes(header)
+        : id.toString();
   }
 
   /** The header may be a quoted string, as in the IETF's draft. */

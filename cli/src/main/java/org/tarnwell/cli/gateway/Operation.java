@@ -45,6 +45,10 @@ record Operation(
       return parseParameter(KEY_HEADER, IdempotencyKeys::parseKey);
     }
 
+    String getClientId() {
+      return parseParameter(KEY_HEADER, IdempotencyKeys::formatClientId);
+    }
+
     List<UUID> listIdAliases() {
       return parseParameter(KEY_HEADER, IdempotencyKeys::listAliases);
     }

@@ -109,12 +109,7 @@ final class AccountCommands {
     @Mixin private IdOption id;
 
     @Override
-    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      return runWithResolvedId(
-          id, wallet::resolveId, () -> sendWithdrawal(client, wallet.withAliases(id.getAliases())));
-    }
-
-    private int sendWithdrawal(NetworkClient client, Wallet wallet) {
+    int runCommand(NetworkClient client, Wallet wallet) {
       if (account == null && id.isChosen()) {
         return printRequestResult(
             waitForRequest(id.getId(), wallet.withdrawFunds(id.getId(), amount.getAmount())));

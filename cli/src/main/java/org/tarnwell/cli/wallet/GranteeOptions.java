@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFiles;
@@ -35,9 +33,7 @@ final class GranteeOptions {
     if (payer == null || wallet.getSigner().getPublicKey().equals(wallet.getAddress().key())) {
       return grantee;
     }
-    List<UUID> ids =
-        Stream.concat(Stream.of(requestId), IdOption.listGatewayIds(requestId).stream()).toList();
-    return grantee.resolveKey(ids).join();
+    return grantee.resolveKey(List.of(requestId)).join();
   }
 
   /** Returns null if the key acts for its own wallet. */

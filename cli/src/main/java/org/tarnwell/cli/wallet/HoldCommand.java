@@ -118,25 +118,18 @@ final class HoldCommand {
           () -> {
             var _ = new Action.Transfer(grantee.getPayer(), amount.getAmount(), 0, fullMemo);
           });
-      return runWithResolvedId(
-          id,
-          grantee::resolveId,
-          () -> sendCapture(grantee.withAliases(id.getAliases()), fullMemo));
-    }
-
-    private int sendCapture(Grantee grantee, String fullMemo) throws IOException {
       UUID captureId = grantee.deriveId(id.getId());
-      receipt.checkPath(debit -> debit.id().equals(captureId));
+      receipt.checkPath(debit -> grantee.listEquivalentIds(id.getId()).contains(debit.id()));
       return reportTimeoutAsUnknown(
           captureId,
           () -> {
-            Address payee = findPayee(grantee, captureId);
+            Address payee = findPayee(grantee, id.getId());
             RequestResult result =
                 waitForRequest(
                     captureId,
                     feeLimit
                         .applyLimit(grantee)
-                        .captureHold(captureId, payee, amount.getAmount(), fullMemo, isFinal));
+                        .captureHold(id.getId(), payee, amount.getAmount(), fullMemo, isFinal));
             receipt.saveReceiptOrWarn(result, this::printDiagnostic);
             return printRequestResult(result);
           });
@@ -171,7 +164,7 @@ final class HoldCommand {
     @Override
     int runCommand(Grantee grantee) {
       UUID releaseId = grantee.deriveId(id.getId());
-      return printRequestResult(waitForRequest(releaseId, grantee.releaseGrant(releaseId)));
+      return printRequestResult(waitForRequest(releaseId, grantee.releaseGrant(id.getId())));
     }
   }
 }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
@@ -19,6 +18,7 @@ import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.update.ResultProof;
@@ -111,7 +111,7 @@ final class PaymentCommands {
             "a grant's key supports neither --request nor --dry-run. See what is left with: tarnwell wallet grant list");
       }
       UUID paymentId = grantee.deriveId(id.getId());
-      receipt.checkPath(debit -> debit.id().equals(paymentId));
+      receipt.checkPath(debit -> grantee.listEquivalentIds(id.getId()).contains(debit.id()));
       Payment payment = getPayment();
       printDiagnostic(
           "Paying %d to %s from %s. Its id is %s."
@@ -120,7 +120,7 @@ final class PaymentCommands {
           waitForRequest(
               paymentId,
               grantee.sendPayment(
-                  paymentId, payment.recipient(), payment.amount(), payment.memo()));
+                  id.getId(), payment.recipient(), payment.amount(), payment.memo()));
       receipt.saveReceiptOrWarn(result, this::printDiagnostic);
       return printRequestResult(result);
     }
@@ -132,17 +132,8 @@ final class PaymentCommands {
           ? runInGrantScope(
               id.getId(),
               () -> granteeOptions.resolveKey(grantee, unlimited, id.getId()),
-              resolved ->
-                  runWithResolvedId(
-                      id,
-                      resolved::resolveId,
-                      () ->
-                          payUnderGrant(
-                              feeLimit.applyLimit(resolved).withAliases(id.getAliases()))))
-          : runWithResolvedId(
-              id,
-              unlimited::resolveId,
-              () -> payFromWallet(client, unlimited.withAliases(id.getAliases())));
+              resolved -> payUnderGrant(feeLimit.applyLimit(resolved)))
+          : payFromWallet(client, unlimited);
     }
 
     private int payFromWallet(NetworkClient client, Wallet unlimited) throws IOException {
@@ -153,7 +144,7 @@ final class PaymentCommands {
               debit.wallet().equals(unlimited.getAddress().key())
                   && (request != null
                       ? debit.id().getMostSignificantBits() == paymentId.getMostSignificantBits()
-                      : debit.id().equals(paymentId)));
+                      : RequestIds.listEquivalentIds(paymentId).contains(debit.id())));
       Wallet wallet = feeLimit.applyLimit(unlimited);
       // Even if this run sends nothing, an earlier one with the same id may still apply.
       if (dryRun || (request == null && !id.isChosen())) {
@@ -290,7 +281,7 @@ final class PaymentCommands {
       return runInGrantScope(
           requestId,
           () -> granteeOptions.resolveKey(grantee, wallet, requestId),
-          resolved -> printStatus(getStatus(resolved, requestId).join()));
+          resolved -> printStatus(resolved.getStatus(requestId).join()));
     }
 
     private int printStatus(RequestResult result) throws IOException {
@@ -310,36 +301,9 @@ final class PaymentCommands {
                       : ""));
     }
 
-    /** Returns the status of id, or else of a gateway's request with id as its Idempotency-Key. */
-    private static CompletableFuture<RequestResult> getOwnStatus(
-        UUID id,
-        IdOption.Resolver resolver,
-        Function<UUID, CompletableFuture<RequestResult>> lookup) {
-      CompletableFuture<UUID> resolvedId =
-          CompletableFuture.supplyAsync(
-              () -> IdOption.resolveGatewayId(resolver, id), Thread::startVirtualThread);
-      RequestResult result = lookup.apply(id).join();
-      UUID usedId =
-          switch (result.status()) {
-            case UNKNOWN -> resolvedId.exceptionally(_ -> id).join();
-            // The ledger cancels id if the gateway's request has applied.
-            case EXPIRED -> IdOption.resolveGatewayId(resolver, id);
-            default -> id;
-          };
-      return usedId.equals(id) || usedId.equals(result.id())
-          ? CompletableFuture.completedFuture(result)
-          : lookup.apply(usedId);
-    }
-
-    private CompletableFuture<RequestResult> getStatus(Grantee grantee, UUID id) {
-      return getOwnStatus(id, grantee::resolveId, grantee::getStatus);
-    }
-
     private CompletableFuture<RequestResult> getStatus(Wallet wallet) {
       if (id != null && request == null) {
-        return payer == null
-            ? getOwnStatus(id, wallet::resolveId, wallet::getStatus)
-            : wallet.getIncomingStatus(id, payer);
+        return payer == null ? wallet.getStatus(id) : wallet.getIncomingStatus(id, payer);
       }
       if (request != null && id == null && payer == null) {
         return wallet.getStatus(request);

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.KeyFile;
@@ -52,6 +53,18 @@ class GatewayTest {
     }
     UUID random = UUID.fromString("3f2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80");
     assertThat(IdempotencyKeys.listAliases(random.toString())).containsExactly(random);
+  }
+
+  @Test
+  void clientIdOfAUuidKeyIsThatKey() {
+    String key = "3f2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80";
+    for (String header : List.of(key, key.toUpperCase(Locale.ROOT))) {
+      assertThat(IdempotencyKeys.formatClientId(header)).isEqualTo(header);
+    }
+    for (String header : List.of("order-17", key.replace("3f", "3F"), key.replace("-4", "-8"))) {
+      assertThat(IdempotencyKeys.formatClientId(header))
+          .isEqualTo(IdempotencyKeys.parseKey(header).toString());
+    }
   }
 
   @Test
