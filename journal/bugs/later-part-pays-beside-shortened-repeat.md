@@ -1,14 +1,19 @@
 # A run's later part can pay beside a repeat that lacks the void rows
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by** the developer of [the fix for retried rows](retried-row-in-flight-across-repair.md), while looking for the same mistake. It was shown only on the TypeScript tests' ledger; the Java client has the same rule.
+**Found by** the developer of [the fix for retried rows](retried-row-in-flight-across-repair.md), while looking for the same mistake. It was shown only on the tests' ledgers of both SDKs.
 
 **How it shows.** A first run has 256 rows to one recipient. Part 0 is paid, and part 1 is delayed. A declared base voids part 0. The payer removes its rows, and repeats the batch, which pays the last row in part 0 and slot 0. Part 1 then applies too, unless it has expired.
 A repeat with all rows uses the id of part 1, and pays once.
 
-**Cause.** A run decides at its start whether it signs its epoch, so a part that skips a slot of the same run signs none.
+**Cause.** A run decided at its start whether it signs its epoch, so a part that skips a slot of the same run signed none.
 
-**What was considered.** Signing the first read's epoch in such parts would end every long batch with a repeated recipient at any takeover. The run would instead have to ask the members at a new epoch whether it has a declared base, and go on if not. That is not built.
+**Fix.** Each part decides it, from its own rows. That alone would end every long batch with a repeated recipient at any new epoch. So at an outcome of a later epoch the run asks the members for a declared base, and goes on in that epoch if there is none.
+A retry of a failed row now survives an ordinary takeover too.
 
-**Test.** "a run's second part pays nothing beside a repeat without its void first part" in `interruptions.test.ts`.
+The ledger could instead cancel only after a declared base. That needs a new field in its state, or a scan of the chain of any length, so it was not built.
+
+**Cost.** One cancelled part and one poll per new epoch. On a ledger that has ever had a declared base, or if the poll fails, the remaining rows end as `unknown`, and the batch must be repeated.
+
+**Tests.** `RepairedRepeatTest.secondPartOfARunEndsOnlyAtADeclaredBase`, and its two counterparts in `interruptions.test.ts`.

@@ -12,8 +12,8 @@ A repeat pays the row in slot 0, and then the delayed part applies: 1,000 for a 
 **What was tried.** Signing the epoch after any failure fixes this case, but not a run that adds a row for a recipient whom the batch has paid, beside a repeat without the void row. The tests show both.
 
 **Fix.** The rule names the cause and no status: a run signs its epoch if slot 0 of an open row's recipient is used. A part that holds slot 0 needs none, since any repeat uses that id first.
-Refunds always sign their epoch. A second payment of a payment request is refunded by its recipient's ledger. [A later part of a first run](later-part-pays-beside-shortened-repeat.md) remains.
+Refunds always sign their epoch. A second payment of a payment request is refunded by its recipient's ledger. [A later part of a first run](later-part-pays-beside-shortened-repeat.md) needed the same rule.
 
-**Cost.** Such a run ends as `unknown` at any new epoch, and must be repeated.
+**Cost.** Such a run ends as `unknown` at a new epoch of a ledger that has had a declared base, and must be repeated.
 
 **Tests.** `RepairedRepeatTest.partThatFollowsAVoidDebitPaysNothingBesideTheRepeat`, and its counterpart in `interruptions.test.ts`.

@@ -101,11 +101,9 @@ export class BatchPlan {
     return this.#openGroups.size > 0;
   }
 
-  /** Returns whether an open row's path starts at a used slot. */
-  skipsUsedSlot(): boolean {
-    return [...this.#openGroups].some(({ payment }) =>
-      this.isUsed(this.getSlotId(payment.recipient, 0n)),
-    );
+  /** Returns whether the path of one of rows starts at a used slot. */
+  skipsUsedSlot(rows: Action_Row[]): boolean {
+    return rows.some(({ recipient }) => this.isUsed(this.getSlotId(recipient, 0n)));
   }
 
   isOpen(payment: RowFields): boolean {

@@ -217,7 +217,7 @@ export class OutcomeReader {
   }
 
   /** Returns false only on proof that the ledger has no declared base through the page. */
-  mayHaveGaps(page: HistoryPage): Promise<boolean> {
+  mayHaveGaps(page: Pick<HistoryPage, "chainHeight">): Promise<boolean> {
     return this.client.gapScanner.mayHaveGaps(this.#ledger, page.chainHeight);
   }
 

@@ -13,9 +13,9 @@ import {
   TimeoutError,
 } from "./errors.js";
 import { computePartId } from "./ids.js";
-import type { RequestResult } from "./outcome-reader.js";
+import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
-import type { Action_Row, ProblemCode, ResultProof } from "./schema.generated.js";
+import type { Action_Row, Header, ProblemCode, ResultProof } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import { getProvenHeader } from "./verification.js";
 
@@ -26,6 +26,7 @@ export const MAX_ATOMIC_ROWS = MAX_PART_ROWS + 1;
 
 export interface SendContext {
   wallet: { address: string };
+  outcomes: Pick<OutcomeReader, "mayHaveGaps">;
   sender: Pick<RequestSender, "commitAction">;
   /** The lowest limit of the rows. */
   maxFee: bigint;
@@ -39,10 +40,10 @@ export class PartSender {
   #isConflictRefuted = false;
   #hasSubmittedPart = false;
   /**
-   * The last epoch that may execute this run's parts. A declared base can void a used slot, and a
-   * repeat then pays a row there that this run pays in a later slot.
+   * The last epoch that may execute a part that skips a used slot. A declared base can void that
+   * slot, and a repeat then pays a row there that the part pays in a later one.
    */
-  #lastEpoch?: number;
+  #lastEpoch: number;
 
   constructor(
     private readonly context: SendContext,
@@ -55,13 +56,14 @@ export class PartSender {
     private readonly isAtomic = false,
     /** Throws to stop the run. Absent for a split, which no client without parts can repeat. */
     private readonly reviewNewDebits?: () => Promise<void>,
-  ) {}
+  ) {
+    this.#lastEpoch = reader.firstPage.epoch;
+  }
 
   /** Gives every open row a result. An error would discard those of the rows that are paid. */
   async sendParts(): Promise<void> {
     const { plan, reader } = this;
     reader.isSending = true;
-    if (plan.skipsUsedSlot()) this.#lastEpoch = reader.firstPage.epoch;
     try {
       while (plan.hasOpenRows) {
         await this.reviewNewDebits?.();
@@ -92,10 +94,11 @@ export class PartSender {
     if (!isDeferred && !isAtomic) endingCodes.push("destination_unavailable");
     if (!this.#isConflictRefuted) endingCodes.push("conflict");
     if (rows.length > 1 && !isAtomic) endingCodes.push("too_large");
+    const epoch = plan.skipsUsedSlot(rows) ? this.#lastEpoch : undefined;
     let proof: ResultProof;
     try {
       proof = await runWithOptions(this.options, (signal) =>
-        this.#commitPart(rows, endingCodes, signal),
+        this.#commitPart(rows, epoch, endingCodes, signal),
       );
     } catch (cause) {
       if (hasProblemCode(cause, "too_large")) this.#maxRowCount = rows.length >> 1;
@@ -116,15 +119,22 @@ export class PartSender {
     const action = "request" in part ? part.request.action : undefined;
     const isOwn = action?.kind === "multi_transfer" && action.nonce === this.#nonce;
     await reader.addPart(proof, !isOwn);
-    if (this.#lastEpoch && getProvenHeader(proof.header).epoch > this.#lastEpoch)
-      throw new ProblemError("unavailable", "the ledger has started a new epoch: repeat the batch");
+    if (epoch) await this.#adoptEpoch(getProvenHeader(proof.header));
     // The reason concerns the payer, such as its balance, so it holds for the later parts too.
     if (isOwn && part.kind === "rejection")
       this.#closeRows({ id: part.request.id, status: "rejected", reason: part.reason });
   }
 
+  /** Continues in header's epoch, or throws if a declared base may have voided the run's reads. */
+  async #adoptEpoch(header: Header): Promise<void> {
+    if (header.epoch <= this.#lastEpoch) return;
+    if (await this.context.outcomes.mayHaveGaps(header))
+      throw new ProblemError("unavailable", "the ledger has started a new epoch: repeat the batch");
+    this.#lastEpoch = header.epoch;
+  }
+
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
-  async #commitPart(paymentRows: Action_Row[], endingCodes: ProblemCode[], signal: AbortSignal) {
+  async #commitPart(paymentRows: Action_Row[], epoch: number | undefined, endingCodes: ProblemCode[], signal: AbortSignal) {
     const { wallet, sender, maxFee } = this.context;
     for (const { id } of paymentRows)
       if (needsMarker(id))
@@ -140,7 +150,7 @@ export class PartSender {
       endingCodes,
       signal,
       isAtomic && this.reviewNewDebits ? () => this.#commitClaim(signal) : undefined,
-      this.#lastEpoch,
+      epoch,
     );
     return outcome.proof;
   }

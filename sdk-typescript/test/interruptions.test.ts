@@ -17,7 +17,6 @@ import { getAttemptId } from "../src/payment-request.js";
 import { RefundSlots } from "../src/refunds.js";
 import { computeSplitRowId, summarizeRows } from "../src/row-status.js";
 import type { Posting } from "../src/verification.js";
-import { expectFailure } from "./expected-failure.js";
 import { MemoryLedger, PAYER } from "./memory-ledger.js";
 
 interface Step {
@@ -197,8 +196,25 @@ test("a run's second part pays nothing beside a repeat without its void first pa
   await ledger.createPayer({ id: ID, rows: rows.slice(-1) }).sendRows();
   assert.equal(ledger.countPaidRows(), 1);
   ledger.applyDelayedRequests();
-  await expectFailure("later-part-pays-beside-shortened-repeat", () =>
-    assert.equal(ledger.countPaidRows(), 1),
+  assert.equal(ledger.countPaidRows(), 1);
+});
+
+test("a run whose part a new epoch cancels goes on if no base was declared", async () => {
+  const ledger = new MemoryLedger();
+  const rows = Array.from({ length: 256 }, (_, index) => ({
+    to: REMOTE,
+    amount: 1n,
+    memo: `${index}`,
+  }));
+  ledger.interceptCall = () => {
+    if (ledger.debits.size > 0) ledger.epoch = 2;
+  };
+  const results = await ledger.createPayer({ id: ID, rows }).sendRows();
+  assert.ok(results.every(({ status }) => status === "completed"));
+  assert.equal(ledger.countPaidRows(), 256);
+  assert.deepEqual(
+    ledger.sentRequests.map(({ epoch }) => epoch),
+    [undefined, 1, 2],
   );
 });
 

@@ -121,13 +121,10 @@ final class BatchPlan {
     return !openGroups.isEmpty();
   }
 
-  /** Returns whether an open row's path starts at a used slot. */
-  boolean skipsUsedSlot() {
-    return !slots.isEmpty()
-        && openGroups.stream()
-            .map(group -> group.payment.recipient())
-            .anyMatch(
-                recipient -> isUsed(RequestIds.deriveRowId(batchUuid, recipient, BigInteger.ZERO)));
+  /** Returns whether the path of one of rows starts at a used slot. */
+  boolean skipsUsedSlot(List<Action.Row> rows) {
+    return rows.stream()
+        .anyMatch(row -> isUsed(RequestIds.deriveRowId(batchUuid, row.recipient(), BigInteger.ZERO)));
   }
 
   boolean isOpen(Payment payment) {

@@ -74,7 +74,6 @@ final class BatchReader {
 
   private long historyCursor;
   private boolean hasReadHistory;
-  private int lastEpoch;
   private long startTimeMillis;
   private int partCount;
   private volatile boolean isSending;
@@ -125,14 +124,6 @@ final class BatchReader {
   /** Returns the index of the first part that the plan lacks. */
   int getPartCount() {
     return partCount;
-  }
-
-  /**
-   * Returns the last epoch that may execute this run's parts, or 0 for any. A declared base can
-   * void a used slot, and a repeat then pays a row there that this run pays in a later slot.
-   */
-  int getLastEpoch() {
-    return lastEpoch;
   }
 
   /** Returns the earliest ledger time of this run and of the batch's outcomes. */
@@ -497,7 +488,6 @@ final class BatchReader {
   /** From now on each new slot ends an equal row at once, whatever its result turns out to be. */
   void startSending() {
     isSending = true;
-    lastEpoch = plan.skipsUsedSlot() ? firstView.header().epoch() : 0;
   }
 
   /** Returns a payment that another run has made since {@link #startSending} and no row has. */

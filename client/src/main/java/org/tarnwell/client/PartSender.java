@@ -16,6 +16,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
@@ -69,6 +70,12 @@ final class PartSender {
   /** Without the part's claim. */
   private int maxRowCount = Limits.MAX_TRANSFER_ROWS - 1;
 
+  /**
+   * The last epoch that may execute a part that skips a used slot. A declared base can void that
+   * slot, and a repeat then pays a row there that the part pays in a later one.
+   */
+  private int lastEpoch;
+
   private boolean separatesLedgers;
   private boolean isConflictRefuted;
   private boolean hasSubmittedPart;
@@ -86,6 +93,7 @@ final class PartSender {
     this.batchUuid = batchUuid;
     this.plan = plan;
     this.reader = reader;
+    lastEpoch = reader.getFirstView().header().epoch();
   }
 
   /** Gives every open row a result, or throws. */
@@ -161,9 +169,10 @@ final class PartSender {
     if (rows.size() > 1 && !payer.isAtomic) {
       finalCodes.add(ProblemCode.TOO_LARGE);
     }
+    Precondition precondition = plan.skipsUsedSlot(rows) ? new Precondition(lastEpoch, List.of()) : null;
     ResultProof outcome;
     try {
-      outcome = submitPart(rows, finalCodes);
+      outcome = submitPart(rows, precondition, finalCodes);
     } catch (ClientException exception) {
       switch (exception.getCode()) {
         case TOO_LARGE -> maxRowCount = rows.size() / 2;
@@ -188,6 +197,21 @@ final class PartSender {
     }
     isConflictRefuted = false;
     addOutcome(outcome);
+    if (precondition != null) {
+      adoptEpoch(outcome.header().getHeader());
+    }
+  }
+
+  /** Continues in header's epoch, or throws if a declared base may have voided the run's reads. */
+  private void adoptEpoch(Header header) throws InterruptedException {
+    if (header.epoch() <= lastEpoch) {
+      return;
+    }
+    if (client.getGapScanner().mayHaveGaps(header.ledger(), header.chainHeight())) {
+      throw new ClientException(
+          ProblemCode.UNAVAILABLE, "the ledger has started a new epoch; repeat the batch");
+    }
+    lastEpoch = header.epoch();
   }
 
   /** Returns whether an id of a part that the leader has refused is used. */
@@ -197,7 +221,7 @@ final class PartSender {
   }
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
-  private ResultProof submitPart(List<Action.Row> rows, Set<ProblemCode> finalCodes)
+  private ResultProof submitPart(List<Action.Row> rows, @Nullable Precondition precondition, Set<ProblemCode> finalCodes)
       throws InterruptedException {
     WalletReader wallet = payer.wallet;
     long deadlineNs = client.computeDeadlineNs();
@@ -214,8 +238,6 @@ final class PartSender {
     }
     Action part =
         new Action.MultiTransfer(claimedRows, payer.maxFee, nonce, payer.isAtomic, payer.batchId);
-    int lastEpoch = reader.getLastEpoch();
-    Precondition precondition = lastEpoch == 0 ? null : new Precondition(lastEpoch, List.of());
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
@@ -273,11 +295,6 @@ final class PartSender {
   private void addOutcome(ResultProof outcome) throws InterruptedException {
     Result part = outcome.result();
     reader.addPart(part, !(part instanceof Result.RowOutcomes applied && isOwn(applied.request())));
-    if (reader.getLastEpoch() != 0
-        && outcome.header().getHeader().epoch() > reader.getLastEpoch()) {
-      throw new ClientException(
-          ProblemCode.UNAVAILABLE, "the ledger has started a new epoch; repeat the batch");
-    }
     if (part instanceof Result.Rejection rejection && isOwn(rejection.request())) {
       // The reason concerns the payer, such as its balance, so it holds for the later parts too.
       closeRows(

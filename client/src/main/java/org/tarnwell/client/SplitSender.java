@@ -121,6 +121,10 @@ record SplitSender(NetworkClient client, WalletReader wallet) {
             throw new ConflictException(id, outcome.proof());
           }
         });
+    // A repeated debit without the mark precedes format 5, and says nothing about void rows.
+    if (outcomes.values().stream().anyMatch(row -> OutcomeChecks.hasNonceMark(row.proof().path()))) {
+      requireSameVoidRequest(id, rows, outcomes);
+    }
   }
 
   /** Only the nonce of a repeated debit tells a void row from one that an edit has added. */

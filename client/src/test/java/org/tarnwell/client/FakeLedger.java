@@ -86,7 +86,7 @@ final class FakeLedger {
   volatile boolean marksEverySalt = true;
 
   private final Map<PublicKey, List<ResultProof>> histories = new HashMap<>();
-  private final Map<UUID, UUID> creditNonces = new HashMap<>();
+  final Map<UUID, UUID> creditNonces = new HashMap<>();
   private final List<UpdateId> updateIds = new ArrayList<>();
   private Header head;
   private long channelSequence;
@@ -293,7 +293,8 @@ final class FakeLedger {
                 lost.memo());
         UUID nonce = creditNonces.get(lost.id());
         if (lost.type() == EntryType.DEBIT && nonce != null) {
-          ResultProof debit = saveResults(new Result.RequestNonce(nonce), entry).getLast();
+          Result padding = new Result.RequestNonce(new UUID(0, 0));
+          ResultProof debit = saveResults(padding, padding, new Result.RequestNonce(nonce), entry).getLast();
           outcomes.put(lost.id(), new Answer.Outcome(debit.redact(), null));
         } else if (lost.type() == EntryType.DEBIT) {
           saveOutcome(lost.id(), entry);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +235,30 @@ class RepairedRepeatTest extends NetworkFixture {
     RequestResult delayedResult = first.join().getLast();
     assertThat(listPayments()).containsExactly(row);
     assertThat(delayedResult.status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondPartOfARunEndsOnlyAtADeclaredBase(boolean isDeclared) {
+    List<Payment> rows =
+        IntStream.range(0, 256).mapToObj(index -> new Payment(RECIPIENT, 1, "" + index)).toList();
+    UUID delayedId = RequestIds.derivePartId(ID, 1);
+    overrideAnswers(
+        call -> findPart(call) instanceof Request part && part.id().equals(delayedId),
+        FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    CompletableFuture<List<RequestResult>> first = wallet.sendBatch(ID, rows, (_, _) -> {});
+    waitUntil(() -> listParts().anyMatch(part -> part.id().equals(delayedId)));
+    if (isDeclared) {
+      source.voidAllInNewEpoch();
+      wallet.sendSplit(ID, List.of(rows.getLast())).join();
+    } else {
+      source.startEpoch(0, List.of(2, 3, 4));
+    }
+    network.behaviors.clear();
+
+    Status status = first.join().getLast().status();
+    assertThat(listPayments()).isEqualTo(isDeclared ? List.of(rows.getLast()) : rows);
+    assertThat(status).isEqualTo(isDeclared ? Status.UNKNOWN : Status.COMPLETED);
   }
 
   private Optional<Request> findRefund(int slot) {

@@ -96,11 +96,17 @@ class SplitTest extends NetworkFixture {
   void splitWithoutItsVoidRowsConflictsAfterARepair() {
     submitSplit(SELLER, LOCAL);
     source.repairChannels();
-    Throwable failure = catchThrowable(() -> submitSplit(SELLER));
+    assertFailsWith(wallet.submitSplit(ID, List.of(SELLER)), ProblemCode.CONFLICT);
     assertThat(listPayments()).containsExactly(SELLER);
-    expectFailure(
-        "shortened-split-completes-after-repair",
-        () -> assertThat(failure).hasCauseInstanceOf(ConflictException.class));
+  }
+
+  @Test
+  void repairedSplitOfAnEarlierFormatIsNoConflict() {
+    submitSplit(SELLER, COURIER);
+    source.creditNonces.clear();
+    source.repairChannels();
+    assertThat(submitSplit(SELLER, COURIER)).containsOnly(Status.COMPLETED);
+    assertThat(listPayments()).containsExactly(SELLER, COURIER);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import org.tarnwell.ledger.HeldChannels.Checkpoint;
 import org.tarnwell.ledger.HeldChannels.Hold;
 import org.tarnwell.protocol.update.ChannelCursor;
@@ -116,7 +117,13 @@ final class RepairExecutor {
     if (credit.endsGrant()) {
       GrantExecutor.removeGrant(state, payerIndex, credit.id());
     }
-    context.log.appendNonce(credit.nonce());
+    UUID nonce = credit.nonce();
+    // The rows of a split of fixed content have ids of version 8.
+    if (nonce != null && credit.id().version() == 8 && state.hasFormatFiveRules()) {
+      context.log.appendMarkedNonce(nonce);
+    } else {
+      context.log.appendNonce(nonce);
+    }
     context.log.postEntry(
         payerIndex,
         EntryType.DEBIT,

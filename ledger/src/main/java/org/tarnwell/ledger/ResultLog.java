@@ -120,6 +120,18 @@ final class ResultLog {
     appendResult(new Result.RequestNonce(nonce));
   }
 
+  /**
+   * As {@link #appendNonce}, after a pair of zero nonces. Their hash is the second sibling of the
+   * outcome's path, which so proves that it has a nonce.
+   */
+  void appendMarkedNonce(UUID nonce) {
+    int minSize = results.size() + 2;
+    while (results.size() < minSize || results.size() % 4 != 2) {
+      appendResult(new Result.RequestNonce(NO_ID));
+    }
+    appendNonce(nonce);
+  }
+
   /** The rows directly precede their outcomes, and no entry is linked during a request. */
   private void markRowDebits(Result.RowOutcomes outcomes) {
     long debitCount = outcomes.rows().stream().filter(row -> row.reason() == null).count();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
@@ -13,6 +14,7 @@ import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 
 final class RequestNonceTest {
@@ -97,7 +99,11 @@ final class RequestNonceTest {
     long baseHeight = ledger.updates.size();
     Request template =
         ledger.createMultiTransfer(List.of(local, remote), 1, true).request().request();
-    Action rows = new Action.MultiTransfer(template.listRows(), TestChain.FEE, template.id(), true);
+    List<Action.Row> derivedRows =
+        IntStream.range(0, 4)
+            .mapToObj(index -> new Action.Row(new UUID(0x8000, index), index == 0 ? local : remote, 1, ""))
+            .toList();
+    Action rows = new Action.MultiTransfer(derivedRows, TestChain.FEE, template.id(), true);
     Request split = new Request(template.wallet(), template.id(), template.expiry(), rows);
     peer.applyEntries();
     ledger.applyEntries(TestLedger.wrapRequest(split));
@@ -111,8 +117,14 @@ final class RequestNonceTest {
     UpdateBuilder builder = ledger.beginUpdate();
     builder.addEntry(ledger.operator.findRepairStep(TestRepairs.createPlan(ledger, peer), chain));
 
-    assertThat(findFirstSibling(ledger.finishUpdate(builder), split.listRowRequests().getLast()))
+    Execution repair = ledger.finishUpdate(builder);
+    assertThat(findFirstSibling(repair, split.listRowRequests().getLast()))
         .isEqualTo(new Result.RequestNonce(split.computeSplitNonce()).computeHash());
+    for (int index = 0; index < repair.results().size(); index++) {
+      Result result = repair.results().get(index);
+      assertThat(OutcomeChecks.hasNonceMark(repair.resultsTree().getPath(index)))
+          .isEqualTo(result instanceof Result.Posting entry && entry.type() == EntryType.DEBIT);
+    }
   }
 
   @Test

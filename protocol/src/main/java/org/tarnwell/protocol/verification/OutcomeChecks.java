@@ -5,6 +5,9 @@ import static org.tarnwell.protocol.verification.VerificationException.requireEq
 import java.util.UUID;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.Result;
@@ -99,6 +102,13 @@ public final class OutcomeChecks {
   /** Returns whether the request or credit behind a verified outcome has nonce. */
   public static boolean hasNonce(ResultProof outcome, UUID nonce) {
     return outcome.path().siblings().indexOf(new Result.RequestNonce(nonce).computeHash()) == 0;
+  }
+
+  /** Returns whether a repair has marked the debit at path as one with any nonce. */
+  public static boolean hasNonceMark(MerklePath path) {
+    Hash zeroNonce = new Result.RequestNonce(new UUID(0, 0)).computeHash();
+    return path.index() % 4 == 3
+        && path.siblings().indexOf(Hashing.combineHashes(zeroNonce, zeroNonce)) == 1;
   }
 
   /** Verifies that decision is the destination's CREDIT or Refusal of an already verified debit. */
