@@ -194,7 +194,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j44-timing-shows-used-id](bugs/j44-timing-shows-used-id.md): The response time shows whether a wallet has used an id
 - [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
-- [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
 - [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md): A genesis ledger without any copy never resumes, and stalls a peer's recovery
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
@@ -209,7 +208,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
-- [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
@@ -460,6 +458,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [large-batch-stops-running-batch](bugs/large-batch-stops-running-batch.md): A batch of over 65,536 distinct rows stopped an unrelated running one
 - [large-memtable-blocks-restart](bugs/large-memtable-blocks-restart.md): With `memtable_mib` of 4096 or more, a process never restarted
 - [last-copy-without-handover](bugs/last-copy-without-handover.md): A ledger stalled if its last copy was a snapshot from after an unrecorded handover
+- [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
 - [leftover-store-stalls-other-ledger](bugs/leftover-store-stalls-other-ledger.md): An old unreadable store stalled a ledger that its node had never been in
 - [legacy-match-outlasts-upgrade](bugs/legacy-match-outlasts-upgrade.md): A match of 0.3.0 outlasted the upgrade, and later debits were lost
 - [liars-with-late-members](bugs/liars-with-late-members.md): Lying members and late or diskless ones can together lose a completed payment
@@ -515,6 +514,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [own-debit-shown-as-similar](bugs/own-debit-shown-as-similar.md): The review of a shortened batch showed its own debit as a similar payment
 - [own-unreadable-store-is-ignored](bugs/own-unreadable-store-is-ignored.md): The chain ignored its own unreadable store beside restored nodes
 - [paid-but-exit-1](bugs/paid-but-exit-1.md): A completed payment exited with 1 and no id
+- [paid-capture-reported-rejected](bugs/paid-capture-reported-rejected.md): After a payee's key change, a paid charge was reported as rejected
 - [paid-request-of-0-2-not-found](bugs/paid-request-of-0-2-not-found.md): A request that was paid under 0.2 had no entry
 - [partial-receipt-blocks-repeat](bugs/partial-receipt-blocks-repeat.md): A partly written receipt made every repeat of a payment exit with 1
 - [partial-refund-list](bugs/partial-refund-list.md): A timeout cut off the list of refunds and its sum
@@ -620,6 +620,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [separate-key-moves-balance-then-fails](bugs/separate-key-moves-balance-then-fails.md): `separate-key` moved the balance and then failed
 - [separate-key-revokes-ledger-view-key](bugs/separate-key-revokes-ledger-view-key.md): `operator separate-key` revoked the `--all-wallets` key
 - [short-absences-add-up](bugs/short-absences-add-up.md): Two short absences depose an honest operator
+- [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-disconnects-old-nodes](bugs/silence-count-disconnects-old-nodes.md): A newcomer of 0.3.0 closes the connection on a silence count
 - [simulated-crash-loop](bugs/simulated-crash-loop.md): The simulator restarted a crashing node without delay
 - [skip-discards-live-blocks-of-legacy-nodes](bugs/skip-discards-live-blocks-of-legacy-nodes.md): The chain ignored a restored node of 0.3.0

@@ -1,7 +1,7 @@
 import { parseAddress } from "./address.js";
 import { copyOptions, copyProperties } from "./argument-copies.js";
 import { createCredentialSource } from "./credentials.js";
-import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
+import { ConflictError, FormatError, hasProblemCode, ProblemError } from "./errors.js";
 import { GrantReader } from "./grant-reader.js";
 import { computeScope, deriveScopedId, type OpenGrant } from "./grants.js";
 import { HistoryReader } from "./history-reader.js";
@@ -19,6 +19,7 @@ import { createRepeatableTransfer, type Payment } from "./payment-fields.js";
 import { FINAL_NONCE, RequestSender } from "./request-sender.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import { hasRequestNonce } from "./verification.js";
+import { Wallet } from "./wallet.js";
 
 export interface Capture extends Payment {
   /** Whether the debit also ends the hold. If the id has made a debit that did not, and the hold has an amount left, the call throws ConflictError. So does the repeat of a final capture without it. */
@@ -38,6 +39,8 @@ export class Grantee {
   readonly #key: WalletKey;
   /** The key that the grant names. */
   readonly #grantKey: string;
+  /** The same seed as a wallet's signing key, if it has replaced the key of that wallet's address. */
+  readonly #rotatedKey?: WalletKey;
   readonly #scope: string;
   readonly #grants: GrantReader;
   readonly #outcomes: OutcomeReader;
@@ -64,6 +67,11 @@ export class Grantee {
     this.publicKey = getPublicKey(key);
     const replacedKey = grant?.replacedKey;
     this.#key = grantKey;
+    if (
+      (key.role ?? "signing") === "signing" &&
+      (key.walletKey ?? this.publicKey) !== this.publicKey
+    )
+      this.#rotatedKey = { ...key, seed: grantKey.seed };
     this.#grantKey = replacedKey ?? this.publicKey;
     this.#scope = computeScope(walletKey, this.#grantKey, this.grantId);
     const getCredential = createCredentialSource(
@@ -206,8 +214,7 @@ export class Grantee {
   async #resolveKey(id: string | undefined, signal: AbortSignal): Promise<Grantee> {
     if (this.#grantKey !== this.publicKey) return this;
     const { client, payer, grantId } = this;
-    const query = { ledger: this.#key.ledger, key: this.#key, waits: false };
-    for (const replacedKey of await readReplacedKeys(client, query, signal)) {
+    for (const replacedKey of await this.#listReplacedKeys(id, signal)) {
       const candidate = new Grantee(client, this.#key, { payer, grantId, replacedKey });
       if (!(await candidate.#isGrantScope(id, signal))) continue;
       // Mapped a second time, the id would differ from its form before the key change.
@@ -218,6 +225,17 @@ export class Grantee {
       return candidate;
     }
     return this;
+  }
+
+  /** Until the payer's ledger has the notice of a rotation, its no_grant says nothing about the replaced keys' grants. */
+  async #listReplacedKeys(id: string | undefined, signal: AbortSignal): Promise<string[]> {
+    const query = { ledger: this.#key.ledger, key: this.#key, waits: false };
+    const keys = await readReplacedKeys(this.client, query, signal);
+    if (keys.length > 0 || !this.#rotatedKey || (await this.#isGrantScope(id, signal))) return keys;
+    const { detail } = await new Wallet(this.client, this.#rotatedKey).announceKey({ signal });
+    const announcedKeys = await readReplacedKeys(this.client, query, signal);
+    if (announcedKeys.length === 0) throw new ProblemError("unavailable", `${detail}`);
+    return announcedKeys;
   }
 
   /** A rejection proves nothing, since any key can save one in a scope of its own. */

@@ -134,7 +134,12 @@ export class PartSender {
   }
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
-  async #commitPart(paymentRows: Action_Row[], epoch: number | undefined, endingCodes: ProblemCode[], signal: AbortSignal) {
+  async #commitPart(
+    paymentRows: Action_Row[],
+    epoch: number | undefined,
+    endingCodes: ProblemCode[],
+    signal: AbortSignal,
+  ) {
     const { wallet, sender, maxFee } = this.context;
     for (const { id } of paymentRows)
       if (needsMarker(id))

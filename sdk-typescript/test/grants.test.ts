@@ -277,6 +277,23 @@ test("a payee's new key takes over its hold, with the ids of the replaced key", 
   assert.equal((await wallet.getGrants()).balance, 800n - 2n * fee);
 });
 
+test("a payee's new key that nobody has announced gets the outcome of the replaced key's charge", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const shop = await createFundedWallet(2, 10n);
+  const to = shop.wallet.address;
+  const recoveryKey = createKeyForWallet(to, "recovery");
+  await shop.wallet.setRecoveryKey(recoveryKey);
+  const { id: grantId } = await wallet.createGrant({ key: shop.wallet.publicKey, to, limit: 500n });
+  const grant = { payer: wallet.address, grantId };
+  const charge = { id: createRequestId(), to, amount: 100n };
+  await new Grantee(client, shop.key, grant).sendPayment(charge);
+  const key = createKeyForWallet(to, "signing");
+  // Without the seed, a rotation announces nothing.
+  await new Wallet(client, recoveryKey).rotateKey(getKeyInfo(key));
+  const repeat = new Grantee(client, key, grant).sendPayment(charge);
+  assert.equal(await getSummary(repeat), "completed repeat");
+});
+
 test("a split debits all of its rows or none", async () => {
   const { wallet } = await createFundedWallet(0, 100n);
   const payees = await Promise.all([0, 1, 2].map((ledger) => createFundedWallet(ledger)));

@@ -40,6 +40,7 @@ import org.tarnwell.protocol.update.GrantTree;
 import org.tarnwell.protocol.verification.GrantChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.Reason;
@@ -323,6 +324,18 @@ class GrantsIT {
         .runWallet("status", newKey, "--payer", payerAddress, "--hold", holdId, "--id", firstId)
         .requireSuccess();
     assertThat(cluster.getBalance(newKey)).isEqualTo("20");
+
+    // A plain request announces nothing.
+    Path unannouncedKey = directory.resolve("platform-3.key");
+    KeyFile key = KeyFile.generateKey(Address.parseAddress(address), KeyFile.Role.SIGNING);
+    KeyFiles.writeKeyFile(unannouncedKey, key, null);
+    try (NetworkClient client = cluster.openClient()) {
+      client
+          .loadWallet(newKey)
+          .submitAction(UUID.randomUUID(), new Action.SetSigningKey(key.getPublicKey()))
+          .join();
+    }
+    captureHold(unannouncedKey, holdId, firstId, false).requireSuccess();
   }
 
   private CommandRun captureHold(Path key, String holdId, UUID id, boolean isFinal)

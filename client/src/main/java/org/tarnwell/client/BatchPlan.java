@@ -124,7 +124,8 @@ final class BatchPlan {
   /** Returns whether the path of one of rows starts at a used slot. */
   boolean skipsUsedSlot(List<Action.Row> rows) {
     return rows.stream()
-        .anyMatch(row -> isUsed(RequestIds.deriveRowId(batchUuid, row.recipient(), BigInteger.ZERO)));
+        .anyMatch(
+            row -> isUsed(RequestIds.deriveRowId(batchUuid, row.recipient(), BigInteger.ZERO)));
   }
 
   boolean isOpen(Payment payment) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
@@ -260,14 +261,7 @@ public final class Grantee {
     return client.runBlocking(
         () -> {
           Signer signer = payer.getSigner();
-          List<PublicKey> keys =
-              Scheduler.awaitResult(
-                      client
-                          .getGrantReader()
-                          .readSuccession(getPayer().ledger(), signer, false, deadlineNs))
-                  .map(Result.KeySuccession::replacedKeys)
-                  .orElse(List.of());
-          for (PublicKey key : keys) {
+          for (PublicKey key : listReplacedKeys(ids, deadlineNs)) {
             WalletReader keyReader = client.createGranteeReader(getPayer(), grantId, signer, key);
             Grantee candidate = new Grantee(client, keyReader, grantId, key, payer);
             if (candidate.isGrantScope(ids, deadlineNs)) {
@@ -282,6 +276,33 @@ public final class Grantee {
           }
           return this;
         });
+  }
+
+  /**
+   * Returns the keys that the signer has succeeded. Until the payer's ledger has the notice of a
+   * rotation, its NO_GRANT says nothing about their grants.
+   */
+  private List<PublicKey> listReplacedKeys(List<UUID> ids, long deadlineNs)
+      throws InterruptedException {
+    Signer signer = payer.getSigner();
+    Optional<Result.KeySuccession> succession = readSuccession(deadlineNs);
+    Optional<Address> wallet = client.findRotatedWallet(signer.getPublicKey());
+    if (succession.isPresent() || wallet.isEmpty() || isGrantScope(ids, deadlineNs)) {
+      return succession.map(Result.KeySuccession::replacedKeys).orElse(List.of());
+    }
+    String unconfirmed =
+        new KeyAnnouncer(client, client.getReader(wallet.get()), signer).announceKey();
+    return readSuccession(deadlineNs)
+        .orElseThrow(() -> new ClientException(ProblemCode.TIMEOUT, unconfirmed))
+        .replacedKeys();
+  }
+
+  private Optional<Result.KeySuccession> readSuccession(long deadlineNs)
+      throws InterruptedException {
+    return Scheduler.awaitResult(
+        client
+            .getGrantReader()
+            .readSuccession(getPayer().ledger(), payer.getSigner(), false, deadlineNs));
   }
 
   /** A rejection proves nothing, since any key can save one in a scope of its own. */

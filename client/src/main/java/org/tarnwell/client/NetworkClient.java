@@ -200,6 +200,14 @@ public final class NetworkClient implements AutoCloseable {
     return new Grantee(this, reader, grantId, null, new Wallet(this, reader, key, null));
   }
 
+  /** Returns a wallet of this client whose address's key has been replaced by key, if any. */
+  Optional<Address> findRotatedWallet(PublicKey key) {
+    return signers.entrySet().stream()
+        .filter(held -> !held.getKey().key().equals(key) && held.getValue().containsKey(key))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
   WalletReader createGranteeReader(
       Address payer, UUID grantId, Signer key, @Nullable PublicKey replacedKey) {
     return new WalletReader(caller, payer, new ReadKey(key, payer.ledger(), grantId, replacedKey));

@@ -169,7 +169,8 @@ final class PartSender {
     if (rows.size() > 1 && !payer.isAtomic) {
       finalCodes.add(ProblemCode.TOO_LARGE);
     }
-    Precondition precondition = plan.skipsUsedSlot(rows) ? new Precondition(lastEpoch, List.of()) : null;
+    Precondition precondition =
+        plan.skipsUsedSlot(rows) ? new Precondition(lastEpoch, List.of()) : null;
     ResultProof outcome;
     try {
       outcome = submitPart(rows, precondition, finalCodes);
@@ -221,7 +222,8 @@ final class PartSender {
   }
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
-  private ResultProof submitPart(List<Action.Row> rows, @Nullable Precondition precondition, Set<ProblemCode> finalCodes)
+  private ResultProof submitPart(
+      List<Action.Row> rows, @Nullable Precondition precondition, Set<ProblemCode> finalCodes)
       throws InterruptedException {
     WalletReader wallet = payer.wallet;
     long deadlineNs = client.computeDeadlineNs();

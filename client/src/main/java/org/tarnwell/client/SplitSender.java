@@ -122,7 +122,8 @@ record SplitSender(NetworkClient client, WalletReader wallet) {
           }
         });
     // A repeated debit without the mark precedes format 5, and says nothing about void rows.
-    if (outcomes.values().stream().anyMatch(row -> OutcomeChecks.hasNonceMark(row.proof().path()))) {
+    if (outcomes.values().stream()
+        .anyMatch(row -> OutcomeChecks.hasNonceMark(row.proof().path()))) {
       requireSameVoidRequest(id, rows, outcomes);
     }
   }

@@ -294,7 +294,8 @@ final class FakeLedger {
         UUID nonce = creditNonces.get(lost.id());
         if (lost.type() == EntryType.DEBIT && nonce != null) {
           Result padding = new Result.RequestNonce(new UUID(0, 0));
-          ResultProof debit = saveResults(padding, padding, new Result.RequestNonce(nonce), entry).getLast();
+          ResultProof debit =
+              saveResults(padding, padding, new Result.RequestNonce(nonce), entry).getLast();
           outcomes.put(lost.id(), new Answer.Outcome(debit.redact(), null));
         } else if (lost.type() == EntryType.DEBIT) {
           saveOutcome(lost.id(), entry);

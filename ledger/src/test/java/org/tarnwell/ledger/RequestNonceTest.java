@@ -13,8 +13,8 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 
 final class RequestNonceTest {
@@ -101,7 +101,9 @@ final class RequestNonceTest {
         ledger.createMultiTransfer(List.of(local, remote), 1, true).request().request();
     List<Action.Row> derivedRows =
         IntStream.range(0, 4)
-            .mapToObj(index -> new Action.Row(new UUID(0x8000, index), index == 0 ? local : remote, 1, ""))
+            .mapToObj(
+                index ->
+                    new Action.Row(new UUID(0x8000, index), index == 0 ? local : remote, 1, ""))
             .toList();
     Action rows = new Action.MultiTransfer(derivedRows, TestChain.FEE, template.id(), true);
     Request split = new Request(template.wallet(), template.id(), template.expiry(), rows);
