@@ -10,7 +10,7 @@ A repeat with all rows uses the id of part 1, and pays once.
 **Cause.** A run decided at its start whether it signs its epoch, so a part that skips a slot of the same run signed none.
 
 **Fix.** Each part decides it, from its own rows. That alone would end every long batch with a repeated recipient at any new epoch. So at an outcome of a later epoch the run asks the members for a declared base, and goes on in that epoch if there is none.
-A retry of a failed row now survives an ordinary takeover too.
+A retry of a failed row now survives an ordinary takeover too. On a real cluster, a command and a TypeScript run of 3,000 rows to one recipient were paused after their first part until a takeover; each then paid all its rows once.
 
 The ledger could instead cancel only after a declared base. That needs a new field in its state, or a scan of the chain of any length, so it was not built.
 

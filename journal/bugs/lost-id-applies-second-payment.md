@@ -6,6 +6,9 @@
 
 **Cause.** The void update held the only local record of the id. Requests wait for a held channel for only `SPENDING_DELAY_BLOCKS`, unless their recipient is on it.
 
-**Not tried.** Deferring every payment until each peer has answered or is waived would fix it. One silent peer would then stop the ledger until the administrator waives it.
+**Failed attempt.** In format 5, `RepairRules.awaitsRepair` deferred every request that moves money while an awaited channel is held. That is one line, and the test below passed.
+But one silent peer then stops the whole ledger until the administrator waives it. Seven other tests of the `ledger` module failed, and 9 of the 18 cases of the simulator's `ChannelRepairTest`, which require a ledger to pay its other channels beside a held one. It was undone.
+
+Deferring only the ids that a void update can have used was not built. Those are all but recent ones of version 7, so every gateway key, batch and refund would still wait, and an id from a clock that is ahead would still apply twice.
 
 **Test.** `ChannelRepairTest.lostIdAppliesNoDifferentPaymentDuringTheRepair`, expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** Both SDKs took "the payer's ledger has no succession" for "this key has replaced none".
 
-**Fix.** If the key is not that of its wallet's address, and the payer's ledger has neither its grant nor a succession, the call announces the key and asks again. Without the notice its status is `unknown`.
+**Fix.** If the key signs for a wallet but is not that of its address, and the payer's ledger has neither its grant nor a succession, the call announces the key and asks again. Without the notice its status is `unknown`.
 Only waiting would never end after an interrupted rotation, or on a ledger that is younger than the rotation.
 
 **Cost.** One announcement, of up to 10 s. A Java program that passes a bare `Signer`, and has no `Wallet` for it in that client, does not say that the key is a new one, and still gets `no_grant`.

@@ -286,15 +286,28 @@ public final class Grantee {
       throws InterruptedException {
     Signer signer = payer.getSigner();
     Optional<Result.KeySuccession> succession = readSuccession(deadlineNs);
-    Optional<Address> wallet = client.findRotatedWallet(signer.getPublicKey());
-    if (succession.isPresent() || wallet.isEmpty() || isGrantScope(ids, deadlineNs)) {
+    Optional<Address> wallet = client.findWalletOfKey(signer.getPublicKey());
+    if (succession.isPresent()
+        || wallet.isEmpty()
+        || isGrantScope(ids, deadlineNs)
+        || !isSigningKey(wallet.get(), deadlineNs)) {
       return succession.map(Result.KeySuccession::replacedKeys).orElse(List.of());
     }
     String unconfirmed =
-        new KeyAnnouncer(client, client.getReader(wallet.get()), signer).announceKey();
+        new KeyAnnouncer(client, client.createReader(wallet.get(), signer), signer).announceKey();
     return readSuccession(deadlineNs)
         .orElseThrow(() -> new ClientException(ProblemCode.TIMEOUT, unconfirmed))
         .replacedKeys();
+  }
+
+  /** A client also holds a wallet's view, recovery and grant keys. */
+  private boolean isSigningKey(Address wallet, long deadlineNs) throws InterruptedException {
+    Signer signer = payer.getSigner();
+    CompletableFuture<WalletView> view =
+        client.getHistoryReader().readState(client.createReader(wallet, signer), deadlineNs);
+    return Scheduler.awaitResult(Scheduler.mapFailure(view, ProblemCode.UNAUTHORIZED))
+        .filter(found -> found.state().getKeys().signingKey().equals(signer.getPublicKey()))
+        .isPresent();
   }
 
   private Optional<Result.KeySuccession> readSuccession(long deadlineNs)

@@ -200,12 +200,16 @@ public final class NetworkClient implements AutoCloseable {
     return new Grantee(this, reader, grantId, null, new Wallet(this, reader, key, null));
   }
 
-  /** Returns a wallet of this client whose address's key has been replaced by key, if any. */
-  Optional<Address> findRotatedWallet(PublicKey key) {
+  /** Returns a wallet for which this client holds key, if that is not the key of its address. */
+  Optional<Address> findWalletOfKey(PublicKey key) {
     return signers.entrySet().stream()
         .filter(held -> !held.getKey().key().equals(key) && held.getValue().containsKey(key))
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  WalletReader createReader(Address address, Signer signer) {
+    return new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
   }
 
   WalletReader createGranteeReader(
@@ -226,7 +230,7 @@ public final class NetworkClient implements AutoCloseable {
 
   private Wallet registerWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
     requireNetwork(signer);
-    WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
+    WalletReader reader = createReader(address, signer);
     readers.put(address, reader);
     signers
         .computeIfAbsent(address, _ -> new ConcurrentHashMap<>())
