@@ -8,4 +8,6 @@
 
 **Fix.** None. A record on the ledger would do, if it did not use the shared allowance of unpaid results.
 
+A revoked wallet still answers a repeat of its marker's request with that outcome. Asking for it was rejected without a build: the question discloses the marker id, and the copy cannot read whether that outcome was the wallet's first addition. So a node could [make a foreign wallet pass](gateway-takes-foreign-wallet-as-own.md) again.
+
 **Test.** `GatewayIT.repeatAfterAKeyChangeIsNotReportedAsUnpaid`, as an expected failure.
