@@ -128,6 +128,9 @@ None has a test.
 | Two dead nodes of 12 froze ledgers with 7 members that had lost only one | Probably too few witnesses; not confirmed. The manual warns only below 12 operators |
 | An operator that yielded for a stall stays away for up to 200 s | A member led ledger 0 through the national peak. Its cost was not measured |
 | A snapshot takes a fifth longer to restore since recovery keys are in the wallets' rows | 744 to 856 ms against 625 to 737; untraced |
+| 3,000 unread event streams cost a leader of 0.4.0 the lead by a timeout | Not repeated in three runs with one core. That leader passed the lead to a member with two, and payments paused for 0.8 to 3.3 s |
+| `RocksStore.commitWrites` blocks the core thread above 32 MiB of unwritten rows | Only read. It waits for one batch, during which no vote of that node could leave either; its heartbeats and reads wait too |
+| An update takes all waiting credits, whatever the commit window | Only the sources' rates bound it. Members excuse an omitted delivery [only in a full update](flow-control.md#a-window-or-a-rate), so a limit would need another censorship rule |
 
 ## Seeds that fail on f3e1b253
 

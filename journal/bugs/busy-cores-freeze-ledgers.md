@@ -32,6 +32,10 @@ A peer cannot cause that wait: its messages make the thread run, and one helper 
 | The same on 2 cores | 42 s | 0, against 10 before |
 
 After the restart of 8 nodes, 3,996 of 60,000 payments took over 30 s instead of 34,206, and none ended `unknown` instead of 4,631. Most of the nodes' calls then were the SDK's `get_absence`.
+At 2,000/s, nothing froze either.
+
+Ten nodes on 2 cores, with blocks of 2 s, logged 132 freezes and 250 leader changes through their start and 40 s of a flood of one ledger; with the fix, none and no accusation.
+Two members were then paused during the flood, and their ledger had a new epoch after 6 s. Each is one run.
 
 ## Options that were not built
 
