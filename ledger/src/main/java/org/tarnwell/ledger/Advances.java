@@ -19,10 +19,15 @@ final class Advances {
   @Domain(152)
   record AdvanceList(List<Advance> advances, long deficit) {}
 
+  private final UndoLog undoLog;
   private final Map<PublicKey, Advance> advances = new TreeMap<>();
   private final Map<PublicKey, Long> guaranteedAmounts = new HashMap<>();
   private long deficit;
   private @Nullable Hash cachedDigest;
+
+  Advances(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   @Nullable Advance findAdvance(PublicKey wallet) {
     return advances.isEmpty() ? null : advances.get(wallet);
@@ -48,12 +53,15 @@ final class Advances {
   /** change is negative for a repayment. A wallet that still owes keeps its first guarantor. */
   void changeAdvance(PublicKey wallet, PublicKey guarantor, long change) {
     Advance old = advances.getOrDefault(wallet, new Advance(wallet, guarantor, 0));
+    undoLog.addAction(() -> changeAdvance(wallet, old.guarantor(), -change));
     if (old.amount() + change == 0) {
       advances.remove(wallet);
     } else {
       advances.put(wallet, new Advance(wallet, old.guarantor(), old.amount() + change));
     }
-    guaranteedAmounts.merge(old.guarantor(), change, Long::sum);
+    if (guaranteedAmounts.merge(old.guarantor(), change, Long::sum) == 0) {
+      guaranteedAmounts.remove(old.guarantor());
+    }
     cachedDigest = null;
   }
 
@@ -63,6 +71,8 @@ final class Advances {
   }
 
   void setDeficit(long amount) {
+    long oldDeficit = deficit;
+    undoLog.addAction(() -> setDeficit(oldDeficit));
     deficit = amount;
     cachedDigest = null;
   }

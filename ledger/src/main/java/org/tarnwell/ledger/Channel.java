@@ -29,6 +29,7 @@ final class Channel {
 
   final int index;
   final int peer;
+  private final UndoLog undoLog;
   private final Deque<QueuedMessage> outbox = new ArrayDeque<>(1);
 
   /** The newest messages of the outbox, whose heads are not yet computed. */
@@ -48,14 +49,30 @@ final class Channel {
   private int creditCount;
 
   /** The outbox starts empty; {@link #enqueueMessage} restores it. */
-  Channel(int index, ChannelState state) {
+  Channel(int index, ChannelState state, UndoLog undoLog) {
     this.index = index;
+    this.undoLog = undoLog;
     peer = state.peer();
+    setCursors(state);
+    hashedHead = acknowledgedHead;
+  }
+
+  /** Returns to an earlier state. The undo log has already restored the removed messages. */
+  void restoreState(ChannelState state) {
+    setCursors(state);
+    while (getOutboundSequence() > state.outboundSequence()) {
+      creditCount -= getBacklogWeight(outbox.removeLast().message);
+    }
+    unhashedMessages.clear();
+    hashedHead = state.outboundHead();
+    releaseCheckedMessages();
+  }
+
+  private void setCursors(ChannelState state) {
     inboundSequence = state.inboundSequence();
     inboundHead = state.inboundHead();
     acknowledgedSequence = state.acknowledgedSequence();
     acknowledgedHead = state.acknowledgedHead();
-    hashedHead = acknowledgedHead;
     owedCount = state.owedCount();
     owedValue = state.owedValue();
     owedSince = state.owedSince();
@@ -241,6 +258,11 @@ final class Channel {
   ChannelMessage removeOldest() {
     QueuedMessage oldest = outbox.removeFirst();
     creditCount -= getBacklogWeight(oldest.message);
+    undoLog.addAction(
+        () -> {
+          outbox.addFirst(oldest);
+          creditCount += getBacklogWeight(oldest.message);
+        });
     acknowledgedSequence++;
     acknowledgedHead = getHeadAfter(oldest);
     return oldest.message;

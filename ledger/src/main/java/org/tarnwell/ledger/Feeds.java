@@ -28,6 +28,7 @@ final class Feeds {
   @Domain(182)
   record LedgerViewKeys(PublicKey operator, List<PublicKey> keys) {}
 
+  private final UndoLog undoLog;
   private final List<FeedState> states = new ArrayList<>();
   private final Map<PublicKey, Integer> indexesByKey = new HashMap<>();
   private final IncrementalTree tree =
@@ -38,10 +39,24 @@ final class Feeds {
   int sharedFeedCount = LedgerLimits.SHARED_FEEDS;
 
   /** The used indexes below WALLET_FEEDS of each wallet. */
-  final WalletMarks walletSlots = new WalletMarks();
+  final WalletMarks walletSlots;
 
   /** Per key, the result indexes of its entries in the update in progress. */
   private final Map<PublicKey, List<Integer>> unlinkedIndexes = new LinkedHashMap<>();
+
+  Feeds(UndoLog undoLog) {
+    this.undoLog = undoLog;
+    walletSlots = new WalletMarks(undoLog);
+  }
+
+  /** Returns the action that restores the ledger's view keys, and drops the unlinked entries. */
+  Runnable createUndoAction() {
+    LedgerViewKeys oldLedgerKeys = ledgerKeys;
+    return () -> {
+      ledgerKeys = oldLedgerKeys;
+      unlinkedIndexes.clear();
+    };
+  }
 
   /** Assigns the entry at resultIndex to the feeds of its wallet's viewKeys and the ledger's. */
   void recordEntry(int resultIndex, List<PublicKey> viewKeys) {
@@ -97,8 +112,14 @@ final class Feeds {
     int index = indexesByKey.computeIfAbsent(state.key(), _ -> states.size());
     if (index == states.size()) {
       states.add(state);
+      undoLog.addAction(
+          () -> {
+            indexesByKey.remove(states.removeLast().key());
+            tree.removeLastLeaf();
+          });
     } else {
-      states.set(index, state);
+      FeedState old = states.set(index, state);
+      undoLog.addAction(() -> putState(old));
     }
     tree.markDirty(index);
   }

@@ -80,6 +80,7 @@ final class GrantTable {
     }
   }
 
+  private final UndoLog undoLog;
   private final List<Cursor> cursors = new ArrayList<>(0);
 
   /** A wallet's rows are in order of creation. */
@@ -104,6 +105,10 @@ final class GrantTable {
   private int expiredCount;
 
   private long countedMillis;
+
+  GrantTable(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   int getOpenCount() {
     return rowCount - expiredCount;
@@ -145,6 +150,10 @@ final class GrantTable {
     return cursor.wallets.stream().mapToObj(cursor::takeRows).flatMap(List::stream);
   }
 
+  void closeCursors() {
+    cursors.clear();
+  }
+
   long getHeldAmount(int walletIndex, long timeMillis) {
     long heldAmount = 0;
     if (grantors.get(walletIndex)) {
@@ -162,7 +171,11 @@ final class GrantTable {
     long scope = row.grant().computeScope();
     Map<Long, HashedRow> rows =
         rowsByWallet.computeIfAbsent(walletIndex, _ -> LinkedHashMap.newLinkedHashMap(1));
-    if (rows.put(scope, new HashedRow(row)) == null) {
+    HashedRow old = rows.put(scope, new HashedRow(row));
+    if (old != null) {
+      undoLog.addAction(() -> putRow(walletIndex, old.row));
+    } else {
+      undoLog.addAction(() -> removeRow(walletIndex, scope));
       rowCount++;
       changeKeyCount(row.grant().terms(), 1);
       expiredCount += row.grant().isOpenAt(countedMillis) ? 0 : 1;
@@ -175,7 +188,10 @@ final class GrantTable {
   void removeRow(int walletIndex, long scope) {
     cursors.forEach(cursor -> cursor.preserveRows(walletIndex));
     Map<Long, HashedRow> rows = getRows(walletIndex);
-    Grant grant = Objects.requireNonNull(rows.remove(scope)).row.grant();
+    int position = (int) rows.keySet().stream().takeWhile(other -> other != scope).count();
+    GrantRow row = Objects.requireNonNull(rows.remove(scope)).row;
+    undoLog.addAction(() -> insertRow(walletIndex, position, row));
+    Grant grant = row.grant();
     rowCount--;
     changeKeyCount(grant.terms(), -1);
     expiredCount -= grant.isOpenAt(countedMillis) ? 0 : 1;
@@ -185,6 +201,13 @@ final class GrantTable {
       grantors.clear(walletIndex);
     }
     dirtyWallets.add(walletIndex);
+  }
+
+  private void insertRow(int walletIndex, int position, GrantRow row) {
+    List<Long> laterScopes = getRows(walletIndex).keySet().stream().skip(position).toList();
+    putRow(walletIndex, row);
+    Map<Long, HashedRow> rows = getRows(walletIndex);
+    laterScopes.forEach(scope -> rows.put(scope, Objects.requireNonNull(rows.remove(scope))));
   }
 
   private void changeKeyCount(GrantTerms terms, int change) {
@@ -199,6 +222,13 @@ final class GrantTable {
   }
 
   void removeExpired(long timeMillis) {
+    int oldExpiredCount = expiredCount;
+    long oldCountedMillis = countedMillis;
+    undoLog.addAction(
+        () -> {
+          expiredCount = oldExpiredCount;
+          countedMillis = oldCountedMillis;
+        });
     expiredCount +=
         expiries.subSet(createUpperBound(countedMillis), createUpperBound(timeMillis)).size();
     countedMillis = timeMillis;

@@ -150,8 +150,13 @@ final class HeldChannels {
   @Domain(154)
   record HoldList(List<Hold> holds) {}
 
+  private final UndoLog undoLog;
   private final NavigableMap<Integer, Hold> holds = new TreeMap<>();
   private @Nullable Hash cachedDigest;
+
+  HeldChannels(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   boolean isEmpty() {
     return holds.isEmpty();
@@ -241,13 +246,17 @@ final class HeldChannels {
   void removeIfComplete(int peer, long inboundSequence) {
     Hold hold = findHold(peer);
     if (hold != null && hold.isReleased && inboundSequence >= hold.pendingSequence) {
-      holds.remove(peer);
-      cachedDigest = null;
+      setHold(peer, null);
     }
   }
 
   void putHold(Hold hold) {
-    holds.put(hold.peer(), hold);
+    setHold(hold.peer(), hold);
+  }
+
+  private void setHold(int peer, @Nullable Hold hold) {
+    Hold old = hold == null ? holds.remove(peer) : holds.put(peer, hold);
+    undoLog.addAction(() -> setHold(peer, old));
     cachedDigest = null;
   }
 

@@ -40,12 +40,17 @@ final class IdHorizon {
   @Domain(94)
   record FutureId(PublicKey wallet, long dateMillis) {}
 
+  private final UndoLog undoLog;
   private final List<FutureId> futureIds = new ArrayList<>();
   private final Map<PublicKey, Integer> futureIdIndexes = new TreeMap<>();
   private final IncrementalTree futureIdTree =
       new IncrementalTree(index -> Hashing.hashRecord(futureIds.get(index)));
   private Times times = new Times(0, 0, List.of());
   private Hash timesHash = Hashing.hashRecord(times);
+
+  IdHorizon(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   /** Returns whether id is of version 7 and dated over MAX_AHEAD_MILLIS after timeMillis. */
   static boolean isFutureId(UUID id, long timeMillis) {
@@ -61,6 +66,8 @@ final class IdHorizon {
   }
 
   void setTimes(Times newTimes) {
+    Times oldTimes = times;
+    undoLog.addAction(() -> setTimes(oldTimes));
     times = newTimes;
     timesHash = Hashing.hashRecord(newTimes);
   }
@@ -113,8 +120,18 @@ final class IdHorizon {
     int index = futureIdIndexes.computeIfAbsent(futureId.wallet(), _ -> futureIds.size());
     if (index == futureIds.size()) {
       futureIds.add(futureId);
+      undoLog.addAction(
+          () -> {
+            futureIdIndexes.remove(futureIds.removeLast().wallet());
+            futureIdTree.removeLastLeaf();
+          });
     } else if (futureId.dateMillis() > futureIds.get(index).dateMillis()) {
-      futureIds.set(index, futureId);
+      FutureId old = futureIds.set(index, futureId);
+      undoLog.addAction(
+          () -> {
+            futureIds.set(index, old);
+            futureIdTree.markDirty(index);
+          });
     }
     futureIdTree.markDirty(index);
   }

@@ -53,6 +53,26 @@ final class IncrementalTree {
     dirtyIndexes[dirtyCount++] = leafIndex;
   }
 
+  void removeLastLeaf() {
+    leafCount--;
+    for (int level = 0; level < levels.size(); level++) {
+      levels.get(level).truncateRows(Math.ceilDiv(leafCount, 1 << level));
+    }
+    if (leafCount > 0) {
+      levels.subList(Math.min(levels.size(), getDepth() + 1), levels.size()).clear();
+      markDirty(leafCount - 1);
+    } else {
+      levels.clear();
+      dirtyFlags = new long[0];
+      dirtyCount = 0;
+      root = Hash.ZERO;
+    }
+  }
+
+  private int getDepth() {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1);
+  }
+
   Hash computeRoot() {
     return computeRoot(Workers.INLINE);
   }
@@ -63,7 +83,10 @@ final class IncrementalTree {
       return root;
     }
     Arrays.sort(dirtyIndexes, 0, dirtyCount);
-    int depth = Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1);
+    while (dirtyIndexes[dirtyCount - 1] >= leafCount) {
+      dirtyFlags[dirtyIndexes[--dirtyCount] / Long.SIZE] = 0;
+    }
+    int depth = getDepth();
     appendNodes(depth);
     int partCount = workers.countParts(dirtyCount);
     int splitLevel = Math.max(0, depth - SPLIT_DEPTH);

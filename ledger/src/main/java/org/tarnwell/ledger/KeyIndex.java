@@ -52,6 +52,19 @@ final class KeyIndex<K extends Comparable<K>> {
     shard.storeSlot(createSlot(hash, reference));
   }
 
+  /** The key must be present, and its owner must still store it. */
+  void removeKey(K key) {
+    long hash = hashFunction.applyAsLong(key);
+    Shard shard = getShard(hash);
+    int slot = shard.findSlot(key, hash);
+    if (slot == ABSENT) {
+      shard.overflow.remove(key);
+    } else {
+      shard.freeSlot(slot);
+    }
+    shard.keyCount--;
+  }
+
   private Shard getShard(long hash) {
     return shards.get((int) (hash >>> 48) & (SHARD_COUNT - 1));
   }
@@ -108,6 +121,19 @@ final class KeyIndex<K extends Comparable<K>> {
         }
       }
       overflow.put(keyReader.apply(getReference(slot)), getReference(slot));
+    }
+
+    /** A lookup stops at a free slot, so each later key whose probes pass it moves into it. */
+    void freeSlot(int index) {
+      int freeIndex = index;
+      slots[freeIndex] = 0;
+      for (int next = getIndex(index, 1); slots[next] != 0; next = getIndex(next, 1)) {
+        if (getIndex(next, -getHash(slots[next])) >= getIndex(next, -freeIndex)) {
+          slots[freeIndex] = slots[next];
+          slots[next] = 0;
+          freeIndex = next;
+        }
+      }
     }
 
     int findSlot(K key, long hash) {

@@ -31,6 +31,7 @@ final class KeySuccessions {
   private static final int SCAN_LENGTH = 256;
 
   private final GrantTable grants;
+  private final UndoLog undoLog;
   private final List<KeySuccession> slots = new ArrayList<>();
   private final Map<Address, Integer> slotsByWallet = new HashMap<>();
 
@@ -42,7 +43,8 @@ final class KeySuccessions {
   /** The last slot that was examined for reuse. */
   int scanIndex;
 
-  KeySuccessions(GrantTable grants) {
+  KeySuccessions(GrantTable grants, UndoLog undoLog) {
+    this.undoLog = undoLog;
     this.grants = grants;
   }
 
@@ -172,8 +174,15 @@ final class KeySuccessions {
   private void setSlot(int slot, KeySuccession succession) {
     if (slot == slots.size()) {
       slots.add(succession);
+      undoLog.addAction(
+          () -> {
+            removeClaims(slots.removeLast());
+            tree.setLeaf(slot, Hash.ZERO);
+          });
     } else {
-      removeClaims(slots.set(slot, succession));
+      KeySuccession old = slots.set(slot, succession);
+      undoLog.addAction(() -> setSlot(slot, old));
+      removeClaims(old);
     }
     slotsByWallet.put(succession.wallet(), slot);
     for (PublicKey key : succession.replacedKeys()) {

@@ -35,13 +35,10 @@ import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 
-/**
- * The state machine of one ledger (docs/ledger.md). Not thread-safe. It has no rollback: to return
- * to an earlier update, restore a snapshot.
- */
+/** The state machine of one ledger (docs/ledger.md). Not thread-safe. */
 public final class Ledger {
   /** Exceeds the updates by which a head can be ahead of its newest certificate. */
-  private static final int KEPT_TOTALS_PROOFS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
+  private static final int KEPT_HEADS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
 
   private final LedgerState state;
   private final NavigableMap<Long, RunningTotals.Proof> totalsProofs = new TreeMap<>();
@@ -50,6 +47,8 @@ public final class Ledger {
 
   /** True while the state is not that of the head: during an update, and after an invalid one. */
   private boolean isUpdating;
+
+  private long minUndoHeight = Long.MAX_VALUE;
 
   Ledger(LedgerState state) {
     this.state = state;
@@ -90,6 +89,46 @@ public final class Ledger {
   /** Lets workers share the hashing of later updates, which changes no result. */
   public void setWorkers(Workers workers) {
     state.workers = workers;
+  }
+
+  /**
+   * From now on, keeps what {@link #undoUpdates} needs to return to a recent head at or above
+   * height, and frees the rest. Before the first call, nothing is kept.
+   */
+  public void setMinUndoHeight(long height) {
+    requireStateAtHead();
+    minUndoHeight = height;
+    state.undoLog.discardBelow(height);
+    if (head != null && head.height() >= height && !state.undoLog.isRecording()) {
+      state.addCheckpoint(head);
+    }
+  }
+
+  /**
+   * Returns to the head at height, from a later one or from an unfinished or invalid update, in
+   * time proportional to the changes since. No existing {@link SnapshotWriter} may be used again.
+   *
+   * @return false, with nothing changed, if the undo log does not reach height
+   * @throws IllegalStateException if the result does not match the header at height; this ledger is
+   *     then unusable
+   */
+  public boolean undoUpdates(long height) {
+    Header header = state.undoLog.revertChanges(height);
+    if (header == null) {
+      return false;
+    }
+    isUpdating = true;
+    state.wallets.closeCursors();
+    state.grants.closeCursors();
+    state.wallets.rehashTree(state.workers);
+    Hash stateRoot = state.computeRoot();
+    if (!stateRoot.equals(header.stateRoot())) {
+      throw new IllegalStateException(
+          "expected stateRoot=%s at height=%d, actual %s"
+              .formatted(header.stateRoot(), height, stateRoot));
+    }
+    setHead(header, true);
+    return true;
   }
 
   public UpdateId getHeadId() {
@@ -169,7 +208,7 @@ public final class Ledger {
    * Executes another replica's update. The caller has checked its signatures, its body hash and
    * {@link ChainReader#conflictsWith}. An update with a pruned body must be committed.
    *
-   * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
+   * @throws InvalidUpdateException if the update is invalid; only {@link #undoUpdates} may follow
    */
   public Execution executeUpdate(Update update, ChainReader chain) {
     return applyUpdate(update, chain).finishExecution();
@@ -551,11 +590,16 @@ public final class Ledger {
   void setHead(Header header, boolean hasComputedRoot) {
     if (hasComputedRoot && state.hasFormatFourRules()) {
       totalsProofs.put(header.height(), state.createTotalsProof());
-      totalsProofs.headMap(header.height() - KEPT_TOTALS_PROOFS).clear();
+      totalsProofs.headMap(header.height() - KEPT_HEADS).clear();
     }
     head = header;
     headId = header.computeId();
     isUpdating = false;
+    // The genesis is never undone, and each of its updates opens thousands of wallets.
+    state.undoLog.discardBelow(header.height() - (header.epoch() == 0 ? 0 : KEPT_HEADS));
+    if (header.height() >= minUndoHeight) {
+      state.addCheckpoint(header);
+    }
   }
 
   /** Returns why the format of an update cannot follow that of the head, or null. */

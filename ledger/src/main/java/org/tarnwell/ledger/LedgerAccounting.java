@@ -30,6 +30,7 @@ final class LedgerAccounting {
   /** An idle ledger keeps 1/n of its balances as headroom. */
   private static final int IDLE_HEADROOM_DIVISOR = 20;
 
+  private final UndoLog undoLog;
   private final Map<PublicKey, Long> debts = new TreeMap<>();
   private @Nullable Hash cachedDebtsDigest;
   private long balances;
@@ -51,7 +52,27 @@ final class LedgerAccounting {
 
   final RefusedCredits refusedCredits = new RefusedCredits();
 
+  LedgerAccounting(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
+
+  /** Returns the action that restores the current amounts, other than the debts. */
+  Runnable createUndoAction() {
+    Totals oldTotals = getTotals();
+    long oldDrawLimit = drawLimit;
+    long oldPeakNetPosition = peakNetPosition;
+    long oldLowestCreditLimit = lowestCreditLimit;
+    return () -> {
+      restoreTotals(oldTotals, oldDrawLimit);
+      peakNetPosition = oldPeakNetPosition;
+      lowestCreditLimit = oldLowestCreditLimit;
+    };
+  }
+
   void recordRefusedCredit(long amount, long chainHeight) {
+    if (undoLog.markChanged(refusedCredits)) {
+      undoLog.addAction(refusedCredits.createUndoAction());
+    }
     refusedCredits.removeAmounts(getTotalLiquidity());
     if (amount > getTotalLiquidity()) {
       refusedCredits.addAmount(amount, chainHeight);
@@ -193,6 +214,8 @@ final class LedgerAccounting {
   }
 
   void setDebt(PublicKey provider, long amount) {
+    long oldAmount = getDebt(provider);
+    undoLog.addAction(() -> setDebt(provider, oldAmount));
     if (amount == 0) {
       debts.remove(provider);
     } else {

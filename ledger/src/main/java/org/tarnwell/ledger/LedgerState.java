@@ -12,6 +12,7 @@ import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
@@ -53,22 +54,23 @@ final class LedgerState {
       @Since(5) int successionScanIndex) {}
 
   final int ledgerId;
-  final WalletTable wallets = new WalletTable();
-  final ChannelTable channels = new ChannelTable();
+  final UndoLog undoLog = new UndoLog();
+  final WalletTable wallets = new WalletTable(undoLog);
+  final ChannelTable channels = new ChannelTable(undoLog);
   final ReplayWindow replayWindow = new ReplayWindow(0, this::hasFormatFourRules);
-  final LedgerAccounting accounting = new LedgerAccounting();
+  final LedgerAccounting accounting = new LedgerAccounting(undoLog);
   final Quotas quotas = new Quotas(this);
-  final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);
-  final IdHorizon idHorizon = new IdHorizon();
-  final HeldChannels heldChannels = new HeldChannels();
-  final Advances advances = new Advances();
-  final Feeds feeds = new Feeds();
-  final GrantTable grants = new GrantTable();
-  final ProvenKeys provenKeys = new ProvenKeys();
-  final KeySuccessions successions = new KeySuccessions(grants);
+  final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS, undoLog);
+  final IdHorizon idHorizon = new IdHorizon(undoLog);
+  final HeldChannels heldChannels = new HeldChannels(undoLog);
+  final Advances advances = new Advances(undoLog);
+  final Feeds feeds = new Feeds(undoLog);
+  final GrantTable grants = new GrantTable(undoLog);
+  final ProvenKeys provenKeys = new ProvenKeys(undoLog);
+  final KeySuccessions successions = new KeySuccessions(grants, undoLog);
 
   /** See {@link GrantExecutor#recordLostScope}. */
-  final WalletMarks lostScopes = new WalletMarks();
+  final WalletMarks lostScopes = new WalletMarks(undoLog);
 
   long chainHeight;
 
@@ -96,6 +98,31 @@ final class LedgerState {
 
   LedgerState(int ledgerId) {
     this.ledgerId = ledgerId;
+  }
+
+  /** Lets the undo log return to this state, which is that after header. */
+  void addCheckpoint(Header header) {
+    undoLog.addCheckpoint(header);
+    undoLog.addAction(replayWindow.createUndoAction());
+    undoLog.addAction(accounting.createUndoAction());
+    undoLog.addAction(feeds.createUndoAction());
+    long oldCreditedAmount = creditedAmount;
+    List<RunningTotals.Earnings> oldEarnings = earnings;
+    int oldUpgradeFormat = upgradeFormat;
+    int oldUnpaidResultCount = quotas.unpaidResultCount;
+    int oldWorkCount = quotas.workCount;
+    int oldScanIndex = successions.scanIndex;
+    undoLog.addAction(
+        () -> {
+          chainHeight = header.chainHeight();
+          timeMillis = header.timeMillis();
+          creditedAmount = oldCreditedAmount;
+          earnings = oldEarnings;
+          upgradeFormat = oldUpgradeFormat;
+          quotas.unpaidResultCount = oldUnpaidResultCount;
+          quotas.workCount = oldWorkCount;
+          successions.scanIndex = oldScanIndex;
+        });
   }
 
   /** Returns whether the rules of format 1 apply, under which stored updates must replay. */

@@ -9,8 +9,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes32;
 
 /**
- * An append-only array of fixed-size binary rows. The first page grows by doubling, so a small
- * array is cheap; later pages are allocated whole, so growth never copies more than one page.
+ * A stack of fixed-size binary rows. The first page grows by doubling, so a small array is cheap;
+ * later pages are allocated whole, so growth never copies more than one page.
  */
 final class PagedArray {
   private static final int PAGE_SHIFT = 10;
@@ -42,6 +42,14 @@ final class PagedArray {
       pages[0] = Arrays.copyOf(pages[0], 2 * rowCount * rowBytes);
     }
     return rowCount++;
+  }
+
+  /** Removes the rows from newRowCount on, and zeroes their bytes. */
+  void truncateRows(int newRowCount) {
+    while (rowCount > newRowCount) {
+      int offset = getOffset(--rowCount);
+      Arrays.fill(getPage(rowCount), offset, offset + rowBytes, (byte) 0);
+    }
   }
 
   byte[] getPage(int row) {

@@ -61,12 +61,14 @@ final class PaidRequests {
   /** Tests lower it. */
   int capacity;
 
+  private final UndoLog undoLog;
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
   private final Map<Integer, Integer> sourceCounts = new HashMap<>();
   private int rowCount;
   private @Nullable Hash cachedDigest;
 
-  PaidRequests(int capacity) {
+  PaidRequests(int capacity, UndoLog undoLog) {
+    this.undoLog = undoLog;
     this.capacity = capacity;
   }
 
@@ -121,27 +123,53 @@ final class PaidRequests {
   /** The row's id must be absent. */
   void addRow(long hour, Row row) {
     Bucket bucket = buckets.computeIfAbsent(hour, Bucket::new);
+    Hash oldDigest = bucket.digest;
+    undoLog.addAction(() -> removeLastRow(bucket, oldDigest));
     int index = bucket.rows.appendRow();
     bucket.rows.setLong(index, 0, row.id.getMostSignificantBits());
     bucket.rows.setLong(index, Long.BYTES, row.id.getLeastSignificantBits());
     bucket.rows.setLong(index, SOURCE_OFFSET, row.source);
     bucket.index.insertKey(row.id, index);
     bucket.digest = Hashing.hashRecord(new BucketLink(bucket.digest, hour, row));
-    sourceCounts.merge(row.source, 1, Integer::sum);
-    rowCount++;
+    countRow(row, 1);
+  }
+
+  private void removeLastRow(Bucket bucket, Hash oldDigest) {
+    int index = bucket.getRowCount() - 1;
+    Row row = bucket.getRow(index);
+    bucket.index.removeKey(row.id);
+    bucket.rows.truncateRows(index);
+    bucket.digest = oldDigest;
+    if (index == 0) {
+      buckets.remove(bucket.hour);
+    }
+    countRow(row, -1);
+  }
+
+  private void countRow(Row row, int change) {
+    if (sourceCounts.merge(row.source, change, Integer::sum) == 0) {
+      sourceCounts.remove(row.source);
+    }
+    rowCount += change;
     cachedDigest = null;
+  }
+
+  private void countRows(Bucket bucket, int change) {
+    for (int row = 0; row < bucket.getRowCount(); row++) {
+      countRow(bucket.getRow(row), change);
+    }
   }
 
   /** Removes the hours that ended before timeMillis. */
   void removeExpired(long timeMillis) {
     while (!buckets.isEmpty() && buckets.firstKey() < computeHour(timeMillis / 1000)) {
       Bucket bucket = buckets.pollFirstEntry().getValue();
-      for (int row = 0; row < bucket.getRowCount(); row++) {
-        sourceCounts.computeIfPresent(
-            bucket.getRow(row).source, (_, count) -> count == 1 ? null : count - 1);
-      }
-      rowCount -= bucket.getRowCount();
-      cachedDigest = null;
+      countRows(bucket, -1);
+      undoLog.addAction(
+          () -> {
+            buckets.put(bucket.hour, bucket);
+            countRows(bucket, 1);
+          });
     }
   }
 

@@ -41,8 +41,8 @@ public final class PendingExecution {
   /**
    * Computes any missing hashes, and makes the update the ledger's head.
    *
-   * @throws InvalidUpdateException if another replica's update has a wrong header; the ledger is
-   *     then unusable
+   * @throws InvalidUpdateException if another replica's update has a wrong header; only {@link
+   *     Ledger#undoUpdates} may follow
    */
   public Execution finishExecution() {
     computeHashes();

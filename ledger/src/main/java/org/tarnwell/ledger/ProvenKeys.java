@@ -29,8 +29,13 @@ final class ProvenKeys {
   @Domain(178)
   record Row(int walletIndex, List<ProvenKey> keys) {}
 
+  private final UndoLog undoLog;
   private final Map<Integer, Row> rows = new TreeMap<>();
   private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
+
+  ProvenKeys(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   void recordKey(int walletIndex, PublicKey key, long timeMillis) {
     if (streamKeys(walletIndex).anyMatch(proven -> proven.key().equals(key))) {
@@ -54,8 +59,13 @@ final class ProvenKeys {
   }
 
   void putRow(Row row) {
-    rows.put(row.walletIndex(), row);
-    tree.setLeaf(row.walletIndex(), Hashing.hashRecord(row));
+    setRow(row.walletIndex(), row);
+  }
+
+  private void setRow(int walletIndex, @Nullable Row row) {
+    Row old = row == null ? rows.remove(walletIndex) : rows.put(walletIndex, row);
+    undoLog.addAction(() -> setRow(walletIndex, old));
+    tree.setLeaf(walletIndex, row == null ? Hash.ZERO : Hashing.hashRecord(row));
   }
 
   List<Row> listRows() {

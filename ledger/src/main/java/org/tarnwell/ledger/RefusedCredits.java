@@ -24,6 +24,17 @@ final class RefusedCredits {
     }
   }
 
+  /** Returns the action that restores the current amounts. */
+  Runnable createUndoAction() {
+    NavigableMap<Long, Long> oldHeights = new TreeMap<>(heightsByAmount);
+    long oldPrunedHeight = prunedHeight;
+    return () -> {
+      heightsByAmount.clear();
+      heightsByAmount.putAll(oldHeights);
+      prunedHeight = oldPrunedHeight;
+    };
+  }
+
   void removeAmounts(long maxAmount) {
     heightsByAmount.headMap(maxAmount, true).clear();
   }

@@ -86,6 +86,24 @@ final class ReplayWindow implements FingerprintIndex.Rows {
       return groupedDigest;
     }
 
+    /** Returns the action that removes later rows, and restores the digests. */
+    private Runnable createUndoAction() {
+      int rowCount = getRowCount();
+      Hash oldDigest = digest;
+      int oldHashedRowCount = hashedRowCount;
+      return () -> {
+        rows.truncateRows(rowCount);
+        resetDigest(oldDigest, oldHashedRowCount);
+      };
+    }
+
+    private void resetDigest(Hash newDigest, int newHashedRowCount) {
+      digest = newDigest;
+      hashedRowCount = newHashedRowCount;
+      groupedDigest = Hash.ZERO;
+      digestedRowCount = 0;
+    }
+
     private Hash linkGroup(int rowCount) {
       Bytes fingerprints = Bytes.wrapArray(rows.copyRows(hashedRowCount, rowCount));
       return Hashing.hashRecord(new GroupLink(digest, expiry, fingerprints));
@@ -111,7 +129,7 @@ final class ReplayWindow implements FingerprintIndex.Rows {
   private @Nullable Hash cachedDigest;
   private boolean isGrouped;
 
-  /** hasFormatFourRules selects the digest. Once true, it must stay true. */
+  /** hasFormatFourRules selects the digest. */
   ReplayWindow(int firstSequence, BooleanSupplier hasFormatFourRules) {
     this.firstSequence = firstSequence;
     this.hasFormatFourRules = hasFormatFourRules;
@@ -207,21 +225,51 @@ final class ReplayWindow implements FingerprintIndex.Rows {
     index.releaseMemory(fingerprintCount);
   }
 
-  /** Changes to the digest of format 4, for the fingerprints that the window already has too. */
-  private void enableGroupedDigest() {
-    isGrouped = true;
-    cachedDigest = null;
-    for (Bucket bucket : buckets) {
-      bucket.digest = Hash.ZERO;
-      bucket.hashedRowCount = 0;
+  /**
+   * Returns the action that restores the current fingerprints. The index keeps the slots of removed
+   * ones, which is harmless because a lookup compares the row.
+   */
+  Runnable createUndoAction() {
+    List<Bucket> oldBuckets = List.copyOf(buckets);
+    Runnable restoreNewest = buckets.isEmpty() ? () -> {} : buckets.getLast().createUndoAction();
+    int oldFirstSequence = firstSequence;
+    int oldFingerprintCount = fingerprintCount;
+    boolean wasGrouped = isGrouped;
+    return () -> {
+      List<Bucket> expired = oldBuckets.stream().filter(old -> !buckets.contains(old)).toList();
+      buckets.clear();
+      buckets.addAll(oldBuckets);
+      restoreNewest.run();
+      firstSequence = oldFirstSequence;
+      fingerprintCount = oldFingerprintCount;
+      cachedDigest = null;
+      selectDigest(wasGrouped);
+      expired.forEach(this::indexMissingFingerprints);
+    };
+  }
+
+  /** The index drops an expired fingerprint when it rebuilds its shard. */
+  private void indexMissingFingerprints(Bucket bucket) {
+    for (int row = 0; row < bucket.getRowCount(); row++) {
+      UUID fingerprint = bucket.getFingerprint(row);
+      if (!index.containsFingerprint(fingerprint)) {
+        index.insertFingerprint(fingerprint, bucket.firstSequence + row);
+      }
+    }
+  }
+
+  /** A change applies to the fingerprints that the window already has too. */
+  private void selectDigest(boolean newIsGrouped) {
+    if (isGrouped != newIsGrouped) {
+      isGrouped = newIsGrouped;
+      cachedDigest = null;
+      buckets.forEach(bucket -> bucket.resetDigest(Hash.ZERO, 0));
     }
   }
 
   /** Hashes the fingerprints that were added since the last call. */
   Hash computeDigest() {
-    if (!isGrouped && hasFormatFourRules.getAsBoolean()) {
-      enableGroupedDigest();
-    }
+    selectDigest(hasFormatFourRules.getAsBoolean());
     if (cachedDigest == null) {
       List<Hash> digests = new ArrayList<>(buckets.size());
       for (Bucket bucket : buckets) {

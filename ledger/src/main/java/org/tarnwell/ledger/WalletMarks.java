@@ -17,10 +17,15 @@ final class WalletMarks {
   @Domain(175)
   record MarkLink(Hash previous, Mark mark) {}
 
+  private final UndoLog undoLog;
   private final List<Mark> marks = new ArrayList<>();
   private final Set<Mark> index =
       new TreeSet<>(Comparator.comparingInt(Mark::walletIndex).thenComparingLong(Mark::value));
   private Hash digest = Hash.ZERO;
+
+  WalletMarks(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
 
   boolean containsMark(int walletIndex, long value) {
     return index.contains(new Mark(walletIndex, value));
@@ -32,6 +37,12 @@ final class WalletMarks {
     if (!index.add(mark)) {
       return false;
     }
+    Hash oldDigest = digest;
+    undoLog.addAction(
+        () -> {
+          index.remove(marks.removeLast());
+          digest = oldDigest;
+        });
     marks.add(mark);
     digest = Hashing.hashRecord(new MarkLink(digest, mark));
     return true;

@@ -15,7 +15,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.protocol.wallet.WalletState;
 
-/** All wallets of a ledger, in the order in which they were opened. Wallets are never removed. */
+/** All wallets of a ledger, in the order in which they were opened. No update removes one. */
 final class WalletTable {
   static final int ABSENT = KeyIndex.ABSENT;
 
@@ -33,6 +33,7 @@ final class WalletTable {
   @Domain(79)
   record HeadSaltInput(Hash secret, int index) {}
 
+  private final UndoLog undoLog;
   private final PagedArray rows = new PagedArray(RECOVERY_KEY_OFFSET + PublicKey.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
   private final KeyIndex<PublicKey> keyIndex =
@@ -86,6 +87,10 @@ final class WalletTable {
     }
   }
 
+  WalletTable(UndoLog undoLog) {
+    this.undoLog = undoLog;
+  }
+
   /** Returns the current wallets, unaffected by later changes. */
   Iterator<SnapshotChunk.Wallet> openCursor() {
     Cursor cursor = new Cursor();
@@ -93,6 +98,10 @@ final class WalletTable {
       cursors.add(cursor);
     }
     return cursor;
+  }
+
+  void closeCursors() {
+    cursors.clear();
   }
 
   int getWalletCount() {
@@ -110,7 +119,7 @@ final class WalletTable {
 
   /** Appends a wallet whose key is absent, and returns its index. */
   int appendWallet(WalletState state) {
-
+    undoLog.addAction(this::removeLastWallet);
     int index = rows.appendRow();
     rows.setBytes32(index, KEY_OFFSET, state.key());
     keyIndex.insertKey(state.key(), index);
@@ -119,14 +128,31 @@ final class WalletTable {
     if (state.keys() != null) {
       storeKeys(index, state.keys());
     }
-    if (state.awaitsFunds()) {
-      unfunded.set(index);
-      unfundedCount++;
-    }
+    setUnfunded(index, state.awaitsFunds());
     if (index % Long.SIZE == 0) {
       enrollmentTree.markDirty(enrollmentWords.appendRow());
     }
     return index;
+  }
+
+  /** The undo log has already restored the row to zeros. */
+  private void removeLastWallet() {
+    int index = getWalletCount() - 1;
+    keyIndex.removeKey(getKey(index));
+    storeKeys(index, null);
+    rows.truncateRows(index);
+    tree.removeLastLeaf();
+    if (index % Long.SIZE == 0) {
+      enrollmentWords.truncateRows(index / Long.SIZE);
+      enrollmentTree.removeLastLeaf();
+    }
+  }
+
+  private void setUnfunded(int index, boolean isUnfunded) {
+    if (unfunded.get(index) != isUnfunded) {
+      unfunded.set(index, isUnfunded);
+      unfundedCount += isUnfunded ? 1 : -1;
+    }
   }
 
   int openIfAbsent(PublicKey key) {
@@ -136,14 +162,29 @@ final class WalletTable {
 
   void updateWallet(int index, long balance, long sequence) {
     preserveRow(index);
-    if (balance > 0 && unfunded.get(index)) {
-      unfunded.clear(index);
-      unfundedCount--;
+    if (undoLog.isRecording()) {
+      addRowAction(index);
+    }
+    if (balance > 0) {
+      setUnfunded(index, false);
     }
     rows.setLong(index, BALANCE_OFFSET, balance);
     historyEntryCount += sequence - rows.getLong(index, SEQUENCE_OFFSET);
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
     tree.markDirty(index);
+  }
+
+  private void addRowAction(int index) {
+    long balance = getBalance(index);
+    long sequence = getSequence(index);
+    Hash head = getHead(index);
+    boolean isUnfunded = unfunded.get(index);
+    undoLog.addAction(
+        () -> {
+          updateWallet(index, balance, sequence);
+          setHead(index, head);
+          setUnfunded(index, isUnfunded);
+        });
   }
 
   /** Completes an {@link #updateWallet}. Threads may set the heads of different wallets at once. */
@@ -154,6 +195,8 @@ final class WalletTable {
   /** A wallet's leaf is its neighbor's sibling, and with a zero head it would confirm a balance. */
   void saltIfUntouched(int index, Hash secret) {
     if (getSequence(index) == 0 && getHead(index).equals(Hash.ZERO)) {
+      // One update salts all wallets, and an action for each would not fit in the heap.
+      undoLog.discardBelow(Long.MAX_VALUE);
       updateWallet(index, getBalance(index), 0);
       setHead(index, Hashing.hashRecord(new HeadSaltInput(secret, index)));
     }
@@ -203,7 +246,12 @@ final class WalletTable {
     return changedKeys.isEmpty() ? null : changedKeys.get(index);
   }
 
-  private void storeKeys(int index, WalletKeys keys) {
+  private void storeKeys(int index, @Nullable WalletKeys keys) {
+    if (keys == null) {
+      keysInRow.clear(index);
+      changedKeys.remove(index);
+      return;
+    }
     PublicKey recoveryKey = keys.recoveryKey();
     if (recoveryKey != null
         && keys.viewKeys().isEmpty()
@@ -222,8 +270,11 @@ final class WalletTable {
     return keys == null ? List.of() : keys.viewKeys();
   }
 
-  void setKeys(int index, WalletKeys keys) {
+  /** keys is null to restore a wallet that has never changed a key. */
+  void setKeys(int index, @Nullable WalletKeys keys) {
     preserveRow(index);
+    WalletKeys oldKeys = findKeys(index, getKey(index));
+    undoLog.addAction(() -> setKeys(index, oldKeys));
     storeKeys(index, keys);
     tree.markDirty(index);
   }
@@ -239,7 +290,13 @@ final class WalletTable {
   void markEnrolled(int index) {
     preserveRow(index);
     int word = index / Long.SIZE;
-    enrollmentWords.setLong(word, 0, enrollmentWords.getLong(word, 0) | 1L << (index % Long.SIZE));
+    long flags = enrollmentWords.getLong(word, 0);
+    undoLog.addAction(() -> setEnrollmentWord(word, flags));
+    setEnrollmentWord(word, flags | 1L << (index % Long.SIZE));
+  }
+
+  private void setEnrollmentWord(int word, long flags) {
+    enrollmentWords.setLong(word, 0, flags);
     enrollmentTree.markDirty(word);
   }
 

@@ -152,7 +152,7 @@ final class ChannelTest {
 
   @Test
   void rejectsDebitsThatWouldOverflowACumulativeCounter() {
-    LedgerAccounting accounting = new LedgerAccounting();
+    LedgerAccounting accounting = new LedgerAccounting(new UndoLog());
     accounting.restoreTotals(new Totals(100, 20, 120, 0, Long.MAX_VALUE - 50, 0, 0), 10);
     assertThat(accounting.canSend(20)).isTrue();
     assertThat(accounting.canSend(21)).isFalse();

@@ -134,7 +134,7 @@ final class DataStructureTest {
   @Test
   void streamOfGrantsIgnoresChangesDuringItsIteration() {
     SplittableRandom random = new SplittableRandom(1);
-    GrantTable table = new GrantTable();
+    GrantTable table = new GrantTable(new UndoLog());
     Runnable changeRow =
         () -> {
           int walletIndex = random.nextInt(200);

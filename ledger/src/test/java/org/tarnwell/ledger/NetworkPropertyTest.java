@@ -164,6 +164,7 @@ final class NetworkPropertyTest {
       }
       assertHistoriesMatchState(ledger);
       assertReplayMatches(ledger);
+      UndoAssertions.assertRandomUndos(ledger.updates, chain, random);
       for (TestLedger peer : ledgers) {
         if (peer.id != ledger.id) {
           ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);

@@ -107,7 +107,7 @@ final class PaymentRequestTest {
 
   @Test
   void floodFromOneLedgerLeavesRoomForTheOthers() {
-    PaidRequests requests = new PaidRequests(4096);
+    PaidRequests requests = new PaidRequests(4096, new UndoLog());
     int rowCount = 0;
     for (int ledger = 0; ledger < 1000; ledger++) {
       int startCount = rowCount;
@@ -151,7 +151,7 @@ final class PaymentRequestTest {
   /** The capacity is a 1,024th of a ledger's. The flooded source's other wallets share its rows. */
   @Test
   void floodOfPaidRequestsRefusesNoOtherPayer() {
-    PaidRequests requests = new PaidRequests(4096);
+    PaidRequests requests = new PaidRequests(4096, new UndoLog());
     for (int index = 0; index < 2048; index++) {
       assertThat(requests.checkPayment(TERMS, new UUID(0, index), 0, 1)).isNull();
       requests.addRow(0, new PaidRequests.Row(new UUID(0, index), 0));

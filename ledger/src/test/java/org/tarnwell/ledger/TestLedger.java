@@ -171,6 +171,7 @@ final class TestLedger {
     Execution execution =
         builder.finishUpdate(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
     Update update = new Update(execution.header(), NO_SIGNATURE, execution.body());
+    UndoAssertions.assertUndoable(member, update, chain);
     assertThat(member.executeUpdate(update, chain).results()).isEqualTo(execution.results());
     assertEncodedBody(execution);
     recordExecution(update, execution);

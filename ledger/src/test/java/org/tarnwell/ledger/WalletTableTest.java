@@ -28,7 +28,7 @@ class WalletTableTest {
   void everyKeySetReplacesEveryOther() {
     for (WalletKeys before : KEY_SETS) {
       for (WalletKeys after : KEY_SETS) {
-        WalletTable table = new WalletTable();
+        WalletTable table = new WalletTable(new UndoLog());
         WalletState initial = new WalletState(WALLET, 5, 0, Hash.ZERO, before, false);
         int index = table.appendWallet(initial);
         int neighbor = table.openIfAbsent(FIRST);

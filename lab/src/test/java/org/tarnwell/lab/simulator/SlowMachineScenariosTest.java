@@ -40,16 +40,14 @@ class SlowMachineScenariosTest {
     Scenario scenario = startFraudWithSlowReload();
     scenario.payLocally();
 
-    ExpectedViolation.expectViolation(
-        "j33-reload-blocks-node",
-        "HonestMembersKeepTheirSeats",
-        () -> scenario.simulation.runBlocks(8));
+    scenario.simulation.runBlocks(8);
+
+    assertThat(scenario.isConvicted(0)).isTrue();
   }
 
   @Test
   void fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload() {
     Scenario scenario = startFraudWithSlowReload();
-    scenario.simulation.getInvariants().getSeatRetention().exemptBlockedThreads();
     SimulatedRequest own = scenario.payLocally();
     SimulatedRequest other =
         scenario.wallets.sendPayment(scenario.getWallet(1), scenario.wallets.getAddress(1, 1), 1);
@@ -57,8 +55,7 @@ class SlowMachineScenariosTest {
     assertThat(scenario.awaitOutcome(other, 8)).isEqualTo(SimulatedRequest.State.COMPLETED);
 
     assertThat(own.getWaitMicros()).isLessThan(2 * EventLoop.BLOCK_MICROS);
-    expectFailure(
-        "j33-reload-blocks-node", () -> assertThat(other.getWaitMicros()).isLessThan(2_000_000));
+    assertThat(other.getWaitMicros()).isLessThan(2_000_000);
   }
 
   /** The operator's machine has two cores, and a quarter of the speed of its one-core members. */

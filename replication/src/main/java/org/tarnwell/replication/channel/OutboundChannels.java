@@ -80,6 +80,14 @@ public final class OutboundChannels {
     channels.clear();
   }
 
+  /** Forgets the heads above the log's head. */
+  public void onUndone() {
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    uncommitted.removeIf(head -> head.height() > log.getHeight());
+    tags.discardAfterHead(ledger);
+    prevotes.discardAfterHead(ledger);
+  }
+
   /**
    * Stores the unacknowledged heads, which the replay after a snapshot omits. The ledger proves
    * them again only with the next block, so a restart during a chain outage would stop their

@@ -64,6 +64,11 @@ public final class OutboundPrevotes {
     }
   }
 
+  void discardAfterHead(Ledger ledger) {
+    byHeight.tailMap(ledger.getHeadId().height(), false).clear();
+    lastSequences.replaceAll((destination, _) -> ledger.getOutboundSequence(destination));
+  }
+
   void discardThrough(long height) {
     byHeight.headMap(height, true).clear();
   }

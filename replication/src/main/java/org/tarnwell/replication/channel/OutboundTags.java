@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Hash;
@@ -123,6 +124,11 @@ public final class OutboundTags {
       rows.add(row);
     }
     return rows;
+  }
+
+  void discardAfterHead(Ledger ledger) {
+    byHeight.tailMap(ledger.getHeadId().height(), false).clear();
+    lastSequences.replaceAll((destination, _) -> ledger.getOutboundSequence(destination));
   }
 
   public void discardThrough(long height) {

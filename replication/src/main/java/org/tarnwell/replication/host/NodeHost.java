@@ -22,6 +22,9 @@ public interface NodeHost {
   /** The event of {@link #logEvent} that reports the loss of committed updates. */
   String CERTIFIED_ROLLBACK_EVENT = "certified_rollback";
 
+  /** An undone update left a wrong state root, which is a bug. The node has reloaded the state. */
+  String UNDO_FAILED_EVENT = "undo_failed";
+
   /** Returns monotonic time with an arbitrary origin. */
   long getTimeMicros();
 

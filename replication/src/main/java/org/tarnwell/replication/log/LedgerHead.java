@@ -3,6 +3,7 @@ package org.tarnwell.replication.log;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.DamagedUpdates;
 import org.tarnwell.replication.storage.DroppedUpdates;
@@ -111,6 +113,7 @@ public final class LedgerHead implements LogView {
     }
     ledger = restored;
     restored.setWorkers(context.host().getWorkers());
+    restored.setMinUndoHeight(getCertifiedHeight());
     context.host().recordExecution(restored.getWalletCount());
     restored.replayUpdates(
         LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
@@ -122,6 +125,26 @@ public final class LedgerHead implements LogView {
           cacheExecution(execution);
           listener.accept(execution);
         });
+  }
+
+  /**
+   * Returns the state to the log's head, which must not be below a committed update. Returns false
+   * if it cannot, and the caller must then {@link #loadState}.
+   */
+  public boolean undoUpdates() {
+    Ledger current = findLedger();
+    try {
+      if (current == null || !current.undoUpdates(getHeight())) {
+        return false;
+      }
+    } catch (IllegalStateException exception) {
+      context.host().logEvent(NodeHost.UNDO_FAILED_EVENT, ledgerId, exception.toString());
+      return false;
+    }
+    Map<Long, Execution> undone = recent.tailMap(getHeight(), false);
+    undone.values().forEach(update -> context.host().recordExecution(update.results().size()));
+    undone.clear();
+    return true;
   }
 
   /** Frees the state. The same event must load it again or install a snapshot. */
@@ -144,6 +167,7 @@ public final class LedgerHead implements LogView {
         execution.resultsTree(),
         execution.encodedBody());
     cacheExecution(execution);
+    Objects.requireNonNull(ledger).setMinUndoHeight(getCertifiedHeight());
     maintenance.scheduleWork();
   }
 
@@ -207,7 +231,8 @@ public final class LedgerHead implements LogView {
   }
 
   /**
-   * Removes the updates above height, and no other. The caller must {@link #loadState} afterwards.
+   * Removes the updates above height, and no other. The caller must then {@link #undoUpdates} or
+   * {@link #loadState}.
    *
    * @param mayBeCommitted whether the removed updates are kept for good, as void ones
    */
@@ -253,6 +278,7 @@ public final class LedgerHead implements LogView {
     draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
     ledger = restored;
+    restored.setMinUndoHeight(manifest.header().height());
     restored.setWorkers(context.host().getWorkers());
   }
 

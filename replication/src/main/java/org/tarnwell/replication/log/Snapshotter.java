@@ -42,11 +42,13 @@ public final class Snapshotter {
     final Header header;
     final SnapshotWriter writer;
     final SnapshotStore.Draft draft;
+    final long replayWork;
     long byteCount;
     boolean isUrgent;
     long progressAtMicros;
 
-    Pending(Header header, SnapshotWriter writer, SnapshotStore.Draft draft) {
+    Pending(Header header, SnapshotWriter writer, SnapshotStore.Draft draft, long replayWork) {
+      this.replayWork = replayWork;
       this.header = header;
       this.writer = writer;
       this.draft = draft;
@@ -72,6 +74,12 @@ public final class Snapshotter {
   public void resetSnapshot() {
     replayWork = 0;
     fingerprintCount = 0;
+    discardPending();
+  }
+
+  /** Abandons the snapshot in progress, which the next update begins again. */
+  public void cancelSnapshot() {
+    replayWork += pending == null ? 0 : pending.replayWork;
     discardPending();
   }
 
@@ -141,7 +149,7 @@ public final class Snapshotter {
     Header header = ledger == null ? null : ledger.getHead();
     if (ledger != null && header != null) {
       Pending snapshot =
-          new Pending(header, ledger.beginSnapshot(), log.getSnapshots().createDraft());
+          new Pending(header, ledger.beginSnapshot(), log.getSnapshots().createDraft(), replayWork);
       pending = snapshot;
       replayWork = 0;
       writeChunk(snapshot);

@@ -48,6 +48,11 @@ public final class SourceProofs {
     uncommitted.clear();
   }
 
+  /** Forgets the deliveries above the log's head. */
+  public void onUndone() {
+    uncommitted.removeIf(delivery -> delivery.height() > log.getHeight());
+  }
+
   private void takeCommitted() {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= log.getFinalHeight()) {
       Entry.Delivery delivery = uncommitted.removeFirst().delivery();

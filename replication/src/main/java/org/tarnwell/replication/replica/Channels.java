@@ -47,6 +47,13 @@ final class Channels {
     sourceProofs.onExecuted(execution);
   }
 
+  /** Forgets the updates above the log's head. */
+  void onUndone() {
+    outbound.onUndone();
+    sourceProofs.onUndone();
+    repairs.followState();
+  }
+
   /** Forgets the executed updates, because the state is being replaced. */
   void resetState() {
     outbound.resetChannels();

@@ -176,10 +176,22 @@ final class LogUpdater implements LogWriter {
     log.truncateLog(height, isCertified || isOverruledByDeclaration());
     sessions.listSessions().forEach(session -> session.rules.onLogTruncated(log.getHeight()));
     calls.failPendingCalls("the node rolled back uncommitted updates");
-    reloadState();
     if (isCertified) {
+      reloadState();
       // Peers refuse the stored snapshot if the certificate in its proof is void.
       sync.snapshotter.snapshotHead();
+    } else {
+      undoUpdates();
+    }
+  }
+
+  @Override
+  public void undoUpdates() {
+    sync.snapshotter.cancelSnapshot();
+    if (log.undoUpdates()) {
+      channels.onUndone();
+    } else {
+      reloadState();
     }
   }
 

@@ -19,7 +19,10 @@ public interface LogWriter {
   /** Records an update that the state has just executed, in executionMicros. */
   void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros);
 
-  /** Rebuilds the state from storage, after it executed an update that is not appended. */
+  /** Returns the state to the log's head, after it executed updates that the log lacks. */
+  void undoUpdates();
+
+  /** Rebuilds the state from storage, in time proportional to its size. */
   void reloadState();
 
   /**

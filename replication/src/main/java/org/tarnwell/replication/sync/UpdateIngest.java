@@ -584,7 +584,7 @@ public final class UpdateIngest {
   }
 
   private void rejectExecution(Candidate candidate, InvalidUpdateException exception) {
-    writer.reloadState();
+    writer.undoUpdates();
     rejectUpdate(
         candidate.update, candidate.proposal, false, false, String.valueOf(exception.getMessage()));
   }
@@ -602,13 +602,13 @@ public final class UpdateIngest {
     // It is executed first, or that signature would protect the voters on an update that is invalid
     // in any way.
     if (candidate.stage == Stage.BAD_DELIVERY) {
-      writer.reloadState();
+      writer.undoUpdates();
       rejectUpdate(
           candidate.update, candidate.proposal, true, true, "a delivery's signature is invalid");
       return false;
     }
     if (candidate.stage == Stage.BAD_REQUEST) {
-      writer.reloadState();
+      writer.undoUpdates();
       rejectRequestSignature(candidate.update, candidate.proposal);
       return false;
     }

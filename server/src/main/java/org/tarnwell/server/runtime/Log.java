@@ -80,7 +80,10 @@ public final class Log {
 
   /** Omits a negative ledger id. */
   public static void logLedgerEvent(String event, int ledger, String detail) {
-    String level = event.equals(NodeHost.CERTIFIED_ROLLBACK_EVENT) ? "error" : "info";
+    String level =
+        event.equals(NodeHost.CERTIFIED_ROLLBACK_EVENT) || event.equals(NodeHost.UNDO_FAILED_EVENT)
+            ? "error"
+            : "info";
     writeLine(level, event, ledger < 0 ? null : ledger, detail);
   }
 

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** An honest node never signs conflicting attestations, is never convicted and loses no stake. */
@@ -143,6 +144,10 @@ public final class HonestNodeSafety implements SimulationObserver {
   public void onLog(int node, String event, int ledger, String detail) {
     if (event.equals("rollback_disk")) {
       answeringMembers.keySet().removeIf(key -> key.signer() == node);
+    }
+    if (event.equals(NodeHost.UNDO_FAILED_EVENT)) {
+      throw new InvariantViolation(
+          "UndoRestoresTheState", "node=%d ledger=%d %s", node, ledger, detail);
     }
     if (event.equals("amnesia")
         && !model.isByzantine(node)

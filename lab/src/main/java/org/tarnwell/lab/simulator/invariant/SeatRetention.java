@@ -76,7 +76,6 @@ public final class SeatRetention implements SimulationObserver {
   private final BitSet convictedNodes = new BitSet();
   private final CapacityFollower capacity = new CapacityFollower();
   private int redrawCount;
-  private boolean exemptsBlockedThreads;
 
   public SeatRetention(World world, FaultModel model) {
     this.world = world;
@@ -90,18 +89,12 @@ public final class SeatRetention implements SimulationObserver {
     return redrawCount;
   }
 
-  /** Lets a script continue past the removals of journal/bugs/j33-reload-blocks-node.md. */
-  public void exemptBlockedThreads() {
-    exemptsBlockedThreads = true;
-  }
-
   @Override
   public void onBlock(Block block) {
     for (SimulatedNode node : world.getNodes()) {
       if (block.height() > 1
           && (!node.canReachChain()
               || node.isDiskStalled()
-              || (exemptsBlockedThreads && node.isThreadBlocked())
               || node.getDisk().getDiskLevel().pausesSeats())) {
         cutOffHeights[node.getId()] = block.height();
       }

@@ -310,11 +310,6 @@ public final class SimulatedNode {
             > EventLoop.BLOCK_MICROS;
   }
 
-  /** Returns whether one event blocks the process past the next block, as a pause would. */
-  public boolean isThreadBlocked() {
-    return process != null && process.thread.getBusyMicros() > EventLoop.BLOCK_MICROS;
-  }
-
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
   public void replaceDisk(SimulatedDisk replacement, boolean restored) {
     disk = replacement;
