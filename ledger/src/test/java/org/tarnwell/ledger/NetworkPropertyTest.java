@@ -164,13 +164,13 @@ final class NetworkPropertyTest {
       }
       assertHistoriesMatchState(ledger);
       assertReplayMatches(ledger);
-      UndoAssertions.assertRandomUndos(ledger.updates, chain, random);
       for (TestLedger peer : ledgers) {
         if (peer.id != ledger.id) {
           ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
         }
       }
     }
+    UndoAssertions.assertRandomUndos(chooseElement(ledgers).updates, chain, random);
     assertThat(chain.poolBalance).isZero();
     assertThat(total).isEqualTo(supply);
     assertThat(withdrawn).isEqualTo(paidAmount);

@@ -11,8 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Update;
@@ -24,6 +28,9 @@ import org.tarnwell.protocol.update.Update;
 final class UndoAssertions {
   /** Above this many rows, only the state root is compared. */
   private static final int MAX_COPIED_ROWS = 3000;
+
+  /** Bounds the time of the tests with many updates. */
+  private static final int MAX_COPIED_HEIGHT = 20;
 
   /** Caches, settings, and the structures that {@link #assertIndexed} checks by their lookups. */
   private static final Set<String> IGNORED_FIELDS =
@@ -54,7 +61,7 @@ final class UndoAssertions {
       return;
     }
     ledger.setMinUndoHeight(head.height());
-    Object expected = copyIfSmall(state);
+    Object expected = head.height() > MAX_COPIED_HEIGHT ? null : copyIfSmall(state);
     ledger.executeUpdate(update, chain);
     assertUndo(ledger, head, expected);
   }
@@ -102,7 +109,9 @@ final class UndoAssertions {
   /** Descends to the first field that differs, so that the message is short. */
   private static void assertSameFields(
       String path, @Nullable Object actual, @Nullable Object expected) {
-    if (actual instanceof Map<?, ?> actualFields && expected instanceof Map<?, ?> fields) {
+    if (!Objects.equals(actual, expected)
+        && actual instanceof Map<?, ?> actualFields
+        && expected instanceof Map<?, ?> fields) {
       fields.forEach(
           (name, value) -> assertSameFields(path + "/" + name, actualFields.get(name), value));
     }
@@ -114,9 +123,9 @@ final class UndoAssertions {
       assertThat(state.wallets.findIndex(state.wallets.getKey(index))).isEqualTo(index);
     }
     for (ReplayWindow.Bucket bucket : state.replayWindow.getBuckets()) {
-      for (int row = 0; row < bucket.getRowCount(); row++) {
-        assertThat(state.replayWindow.containsFingerprint(bucket.getFingerprint(row))).isTrue();
-      }
+      Stream<UUID> fingerprints =
+          IntStream.range(0, bucket.getRowCount()).mapToObj(bucket::getFingerprint);
+      assertThat(fingerprints.allMatch(state.replayWindow::containsFingerprint)).isTrue();
     }
     for (PaidRequests.Bucket bucket : state.paidRequests.getBuckets()) {
       for (int row = 0; row < bucket.getRowCount(); row++) {

@@ -22,7 +22,6 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.BlockConflicts;
@@ -46,6 +45,7 @@ import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.GenesisImport;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.ReplacedBlocks;
+import org.tarnwell.replication.log.StateLoader;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
 import org.tarnwell.replication.replica.LedgerPurger;
@@ -100,6 +100,7 @@ public final class Node implements NodeEvents {
   private @Nullable SilenceCountSender silenceCounts;
   private long lostStateHeight;
   private long startedAtMicros;
+  private boolean isStarted;
   private long pollDueAtMicros;
 
   /** Peers whose heartbeats showed a higher chain height, and that height. */
@@ -154,6 +155,7 @@ public final class Node implements NodeEvents {
     startedAtMicros = host.getTimeMicros();
     chain.listOperators().forEach(host::updatePeer);
     reconcileReplicas(List.of());
+    isStarted = true;
 
     host.scheduleTask(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
     schedulePoll();
@@ -187,13 +189,22 @@ public final class Node implements NodeEvents {
    * hashing it.
    */
   public @Nullable Ledger copyLedger(int ledger) {
-    Replica replica = replicas.get(ledger);
-    Ledger state = replica == null ? null : replica.findLedger();
-    Header header = state == null ? null : state.getHead();
-    if (state == null || header == null) {
-      return state == null ? null : Ledger.createEmpty(ledger);
-    }
-    return Ledger.restoreLedger(header, state.createSnapshot());
+    StateLoader copy = beginCopy(ledger);
+    return copy == null ? null : copy.finishLoad();
+  }
+
+  /** Returns whether a copy of ledger may begin, or run a step. */
+  public boolean canCopyLedger(int ledger) {
+    Replica replica = findRunningReplica(ledger);
+    return replica != null && replica.findLedger() != null;
+  }
+
+  /**
+   * As {@link #copyLedger}, in steps. See {@link
+   * org.tarnwell.replication.log.LedgerHead#beginCopy}.
+   */
+  public @Nullable StateLoader beginCopy(int ledger) {
+    return canCopyLedger(ledger) ? Objects.requireNonNull(replicas.get(ledger)).beginCopy() : null;
   }
 
   @Override
@@ -225,7 +236,7 @@ public final class Node implements NodeEvents {
   }
 
   private void onExtracts(int ledger) {
-    Replica replica = replicas.get(ledger);
+    Replica replica = findRunningReplica(ledger);
     if (replica != null) {
       replica.runEvent(replica::onExtractsFetched);
     }
@@ -248,6 +259,15 @@ public final class Node implements NodeEvents {
     return changed;
   }
 
+  private @Nullable Replica findRunningReplica(int ledger) {
+    Replica replica = replicas.get(ledger);
+    return replica == null || replica.isLoading() ? null : replica;
+  }
+
+  private List<Replica> listRunningReplicas() {
+    return replicas.values().stream().filter(replica -> !replica.isLoading()).toList();
+  }
+
   /** A replica must finish its events under the chain that they began with. */
   private void joinReplicas() {
     replicas.values().forEach(Replica::joinHashing);
@@ -262,7 +282,7 @@ public final class Node implements NodeEvents {
     }
     FormerReplicas former = Objects.requireNonNull(formerReplicas);
     for (EpochRecord epoch : changed) {
-      Replica replica = replicas.get(epoch.ledger());
+      Replica replica = findRunningReplica(epoch.ledger());
       if (replica != null) {
         Objects.requireNonNull(silenceCounts).onEpochChanged(epoch, replica);
       }
@@ -281,7 +301,11 @@ public final class Node implements NodeEvents {
       if (isParticipant) {
         former.removeLedger(ledger.id());
         if (!Objects.requireNonNull(pauses).updatePause(ledger.id())) {
-          replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
+          Replica replica =
+              replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id, !isStarted));
+          if (!replica.isLoading()) {
+            replica.onChainAdvanced();
+          }
         } else if (replicas.containsKey(ledger.id())) {
           replicas.remove(ledger.id()).pauseReplica();
         }
@@ -295,7 +319,7 @@ public final class Node implements NodeEvents {
     }
     host.updateParticipants(participants);
     leaders.onChainAdvanced();
-    for (Replica replica : replicas.values()) {
+    for (Replica replica : listRunningReplicas()) {
       changed.forEach(replica::onEpochChanged);
     }
     submitter.submitOutstanding(current.self());
@@ -358,13 +382,14 @@ public final class Node implements NodeEvents {
     if (pauses != null && pauses.isChangeDue(replicas.keySet())) {
       reconcileReplicas(List.of());
     }
-    replicas.values().forEach(replica -> replica.runEvent(() -> replica.onPoll(queueDelayMicros)));
+    listRunningReplicas()
+        .forEach(replica -> replica.runEvent(() -> replica.onPoll(queueDelayMicros)));
   }
 
   @Override
   public void prepareStop(Runnable done) {
     boolean isDone = true;
-    for (Replica replica : replicas.values()) {
+    for (Replica replica : listRunningReplicas()) {
       isDone &= replica.prepareStop();
     }
     if (isDone) {
@@ -409,14 +434,14 @@ public final class Node implements NodeEvents {
       Objects.requireNonNull(silenceCounts).onTick();
       leaders.onTick(context);
     }
-    for (Replica replica : replicas.values()) {
+    for (Replica replica : listRunningReplicas()) {
       replica.runEvent(replica::onTick);
     }
   }
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
-    Replica replica = replicas.get(message.ledger());
+    Replica replica = findRunningReplica(message.ledger());
     // Blocks join the replicas, which no deferred event may do.
     if (replica == null || message instanceof PeerMessage.Blocks) {
       handleMessage(peer, message, null);
@@ -478,7 +503,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
-    Replica replica = replicas.get(call.ledger());
+    Replica replica = findRunningReplica(call.ledger());
     if (context == null) {
       reply.accept(
           Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
@@ -496,14 +521,18 @@ public final class Node implements NodeEvents {
 
   @Override
   public boolean resignLedger(int ledger) {
-    Replica replica = replicas.get(ledger);
+    Replica replica = findRunningReplica(ledger);
     return replica != null && replica.resignLedger();
   }
 
   @Override
   public NodeQueries getQueries() {
     return new NodeInspector(
-        chain, new ReplacedBlocks(chain, store), conflicts, replicas::get, () -> context);
+        chain,
+        new ReplacedBlocks(chain, store),
+        conflicts,
+        this::findRunningReplica,
+        () -> context);
   }
 
   @Override
@@ -514,7 +543,7 @@ public final class Node implements NodeEvents {
     if (pauses != null) {
       former.addAll(pauses.listStatuses());
     }
-    for (Replica replica : replicas.values()) {
+    for (Replica replica : listRunningReplicas()) {
       NodeStatus.ReplicaStatus status = replica.getStatus();
       (status.role() == NodeStatus.Role.FORMER ? former : current).add(status);
     }

@@ -1,8 +1,10 @@
 package org.tarnwell.lab.byzantine;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Call;
@@ -11,6 +13,8 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.StateLoader;
+import org.tarnwell.replication.log.TimeSlices;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -23,6 +27,7 @@ final class ForkAttack implements Attack {
 
   private final AttackContext context;
   private final Map<Integer, Fork> forks = new HashMap<>();
+  private final Set<Integer> copyingLedgers = new HashSet<>();
 
   ForkAttack(AttackContext context) {
     this.context = context;
@@ -34,7 +39,10 @@ final class ForkAttack implements Attack {
     if (BEHAVIORS.stream().anyMatch(context::isEnabled)) {
       for (EpochRecord epoch : context.listHostedEpochs()) {
         if (epoch.operator() == context.getOperatorId()) {
-          Fork fork = findFork(epoch.ledger(), true);
+          if (findFork(epoch.ledger()) == null) {
+            beginCopy(epoch.ledger());
+          }
+          Fork fork = findFork(epoch.ledger());
           if (fork != null) {
             requestLead(epoch);
             context.node.onCall(
@@ -61,7 +69,7 @@ final class ForkAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
-    Fork fork = findFork(message.ledger(), false);
+    Fork fork = findFork(message.ledger());
     if (fork == null || fork.getEpoch().findSeat(peer) == null) {
       return message;
     }
@@ -100,7 +108,7 @@ final class ForkAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterInbound(int peer, PeerMessage message) {
-    Fork fork = findFork(message.ledger(), false);
+    Fork fork = findFork(message.ledger());
     if (fork == null) {
       return message;
     }
@@ -116,33 +124,65 @@ final class ForkAttack implements Attack {
   public @Nullable Transaction filterTransaction(Transaction transaction) {
     return transaction instanceof Transaction.AddCertificate added
             && context.collusion.hidesEvidence()
-            && findFork(added.certificate().header().ledger(), false) != null
+            && findFork(added.certificate().header().ledger()) != null
         ? null
         : transaction;
   }
 
-  private @Nullable Fork findFork(int ledger, boolean create) {
-    Behavior behavior =
-        BEHAVIORS.stream()
-            .filter(candidate -> context.appliesAsOperator(candidate, ledger))
-            .findFirst()
-            .orElse(null);
+  private @Nullable Behavior findBehavior(int ledger) {
+    return BEHAVIORS.stream()
+        .filter(candidate -> context.appliesAsOperator(candidate, ledger))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable Fork findFork(int ledger) {
+    Fork fork = forks.get(ledger);
+    EpochRecord epoch =
+        fork == null || findBehavior(ledger) == null ? null : context.findCurrentEpoch(ledger);
+    return fork != null && epoch != null && fork.getEpoch().epoch() == epoch.epoch() ? fork : null;
+  }
+
+  /** A large state is copied in slices, or the pause would cost the operator the lead. */
+  private void beginCopy(int ledger) {
+    if (copyingLedgers.add(ledger)) {
+      continueCopy(ledger, null);
+    }
+  }
+
+  /** Returns whether the copy has ended in a fork. */
+  private boolean continueCopy(int ledger, @Nullable StateLoader started) {
+    Behavior behavior = findBehavior(ledger);
     EpochRecord epoch = context.findCurrentEpoch(ledger);
     if (behavior == null || epoch == null) {
-      return null;
+      copyingLedgers.remove(ledger);
+      return false;
     }
-    Fork fork = forks.get(ledger);
-    if (fork != null && fork.getEpoch().epoch() == epoch.epoch()) {
-      return fork;
+    StateLoader copy = started == null ? context.node.beginCopy(ledger) : started;
+    try {
+      if (copy != null
+          && context.node.canCopyLedger(ledger)
+          && TimeSlices.runSlice(context.host, () -> copy.runStep(1))) {
+        copyingLedgers.remove(ledger);
+        Ledger state = copy.getLedger();
+        context.host.logEvent(
+            "fork_started", ledger, "behavior=" + behavior + " parent=" + state.getHeadId());
+        forks.put(ledger, new Fork(context, behavior, epoch, state));
+        return true;
+      }
+    } catch (RuntimeException exception) {
+      // A rollback has changed the original. The next block begins another copy.
+      context.host.logEvent("fork_copy_failed", ledger, exception.toString());
+      copyingLedgers.remove(ledger);
+      return false;
     }
-    Ledger state = create ? context.node.copyLedger(ledger) : null;
-    if (state == null) {
-      return null;
-    }
-    context.host.logEvent(
-        "fork_started", ledger, "behavior=" + behavior + " parent=" + state.getHeadId());
-    fork = new Fork(context, behavior, epoch, state);
-    forks.put(ledger, fork);
-    return fork;
+    context.host.scheduleTask(
+        TimeSlices.PAUSE_MICROS,
+        () -> {
+          if (continueCopy(ledger, copy)) {
+            advanceAttack();
+          }
+        });
+    return false;
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.tarnwell.replication.host.Store;
 /**
  * Hashes a replica's large update on another thread, and suspends the replica meanwhile: its events
  * wait here, in order, while the node serves its other ledgers. The replica therefore sees the same
- * states as if one event had executed the update (journal/hashing-stage.md).
+ * states as if one event had executed the update (journal/hashing-stage.md). It also suspends a
+ * replica that loads its state (journal/rollback.md).
  */
 public final class HashingStage {
   /** A host cannot charge a deferred event to its sender, so beyond this many the node blocks. */
@@ -23,18 +25,23 @@ public final class HashingStage {
 
   private record Job(NodeHost.OffloadedTask task, Runnable onHashed) {}
 
+  private record Load(BooleanSupplier step, Runnable onLoaded) {}
+
   private final NodeHost host;
   private final Runnable finishEvent;
+  private final Runnable applyChain;
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private @Nullable Job job;
+  private @Nullable Load load;
 
   /** True while this stage runs the replica's code, whose nested calls must not wait. */
   private boolean isResuming;
 
   private boolean isJoining;
 
-  /** finishEvent runs after each onHashed. */
-  public HashingStage(NodeHost host, Runnable finishEvent) {
+  /** finishEvent runs after each onHashed, and applyChain after a load that took several events. */
+  public HashingStage(NodeHost host, Runnable finishEvent, Runnable applyChain) {
+    this.applyChain = applyChain;
     this.host = host;
     this.finishEvent = finishEvent;
   }
@@ -54,6 +61,43 @@ public final class HashingStage {
 
   public boolean isHashing() {
     return job != null;
+  }
+
+  /**
+   * Repeats step until it returns true, and then runs onLoaded. What exceeds one slice continues in
+   * later events, and the rest of this one sees no state. It replaces a load in progress.
+   */
+  public void startLoad(BooleanSupplier step, Runnable onLoaded) {
+    Load started = new Load(step, onLoaded);
+    load = started;
+    runSlice(started);
+  }
+
+  /** Returns whether the node must treat the replica as stopped. Its own callbacks wait. */
+  public boolean isLoading() {
+    return load != null;
+  }
+
+  private void runSlice(Load current) {
+    if (TimeSlices.runSlice(host, current.step())) {
+      load = null;
+      current.onLoaded().run();
+    } else {
+      host.scheduleTask(TimeSlices.PAUSE_MICROS, () -> continueLoad(current));
+    }
+  }
+
+  private void continueLoad(Load current) {
+    if (!current.equals(load)) {
+      return;
+    }
+    isResuming = true;
+    runSlice(current);
+    if (load == null) {
+      applyChain.run();
+      host.scheduleTask(0, this::resumeEvents);
+    }
+    isResuming = false;
   }
 
   /** Blocks until no other thread uses the state. The replica stays suspended. */
@@ -82,7 +126,7 @@ public final class HashingStage {
 
   private void resumeEvents() {
     isResuming = true;
-    while (job == null && !deferredEvents.isEmpty()) {
+    while (job == null && load == null && !deferredEvents.isEmpty()) {
       deferredEvents.remove().run();
     }
     isResuming = false;
@@ -90,7 +134,7 @@ public final class HashingStage {
 
   /** Returns whether a new event would have to wait, for the hashes or behind earlier events. */
   public boolean isSuspended() {
-    return job != null || (!deferredEvents.isEmpty() && !isResuming);
+    return job != null || load != null || (!deferredEvents.isEmpty() && !isResuming);
   }
 
   /** Runs an event now, or after the deferred ones. Call it outside the replica's events. */

@@ -2,21 +2,25 @@ package org.tarnwell.replication.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.ledger.SnapshotReader;
+import org.tarnwell.ledger.SnapshotWriter;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -91,45 +95,58 @@ public final class LedgerHead implements LogView {
     return ByteBuffer.wrap(context.signRecord(nonce).getArray()).getLong();
   }
 
-  /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
-  public void loadState(Consumer<Execution> listener) {
+  /**
+   * Frees the state, and returns the step that rebuilds it from the snapshot and the log. The step
+   * passes each execution to listener. There is no state until it returns true.
+   */
+  public BooleanSupplier beginLoad(long updatesPerStep, BiConsumer<Ledger, Execution> listener) {
     releaseState();
     certificate = log.findCertificate(getCertifiedHeight());
-    if (rollback.isPending()) {
-      return;
-    }
     SnapshotManifest manifest = snapshots.findManifest();
-    Ledger restored;
-    if (manifest != null) {
-      SnapshotReader reader = new SnapshotReader(manifest.header());
-      for (int index = 0; index < manifest.chunkCount(); index++) {
-        reader.readChunk(snapshots.getChunk(index));
-      }
-      restored = reader.createLedger();
-    } else if (canStartEmpty()) {
-      restored = Ledger.createEmpty(ledgerId);
-    } else {
-      return;
+    if (rollback.isPending() || (manifest == null && !canStartEmpty())) {
+      return () -> true;
     }
-    ledger = restored;
-    restored.setWorkers(context.host().getWorkers());
-    restored.setMinUndoHeight(getCertifiedHeight());
-    context.host().recordExecution(restored.getWalletCount());
-    restored.replayUpdates(
-        LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
-            .mapToObj(log::getUpdate)
-            .iterator(),
-        context.chain(),
-        execution -> {
-          context.host().recordExecution(execution.results().size());
-          cacheExecution(execution);
-          listener.accept(execution);
-        });
+    StateLoader loader =
+        new StateLoader(
+            context,
+            this,
+            manifest == null ? null : manifest.header(),
+            IntStream.range(0, manifest == null ? 0 : manifest.chunkCount())
+                .mapToObj(snapshots::getChunk)
+                .iterator(),
+            restored -> {
+              restored.setMinUndoHeight(getCertifiedHeight());
+              context.host().recordExecution(restored.getWalletCount());
+            },
+            (restored, execution) -> {
+              context.host().recordExecution(execution.results().size());
+              cacheExecution(execution);
+              listener.accept(restored, execution);
+            });
+    return () -> {
+      ledger = loader.runStep(updatesPerStep) ? loader.getLedger() : null;
+      return ledger != null;
+    };
+  }
+
+  /**
+   * Begins an independent copy of the state, which must exist. No step may overlap the hashing, and
+   * one that follows a rollback may throw.
+   */
+  public StateLoader beginCopy() {
+    Ledger original = Objects.requireNonNull(findLedger());
+    SnapshotWriter writer = original.beginSnapshot();
+    Iterator<Bytes> chunks =
+        Stream.generate(() -> writer)
+            .takeWhile(SnapshotWriter::hasNextChunk)
+            .map(SnapshotWriter::createNextChunk)
+            .iterator();
+    return new StateLoader(context, this, original.getHead(), chunks, _ -> {}, (_, _) -> {});
   }
 
   /**
    * Returns the state to the log's head, which must not be below a committed update. Returns false
-   * if it cannot, and the caller must then {@link #loadState}.
+   * if it cannot, and the caller must then {@link #beginLoad}.
    */
   public boolean undoUpdates() {
     Ledger current = findLedger();
@@ -147,7 +164,7 @@ public final class LedgerHead implements LogView {
     return true;
   }
 
-  /** Frees the state. The same event must load it again or install a snapshot. */
+  /** Frees the state. The same event must begin to load it again, or to restore a snapshot. */
   public void releaseState() {
     clearCaches();
     ledger = null;
@@ -232,7 +249,7 @@ public final class LedgerHead implements LogView {
 
   /**
    * Removes the updates above height, and no other. The caller must then {@link #undoUpdates} or
-   * {@link #loadState}.
+   * {@link #beginLoad}.
    *
    * @param mayBeCommitted whether the removed updates are kept for good, as void ones
    */

@@ -90,9 +90,9 @@ public final class Snapshotter {
     }
   }
 
-  public void countUpdate(Execution execution) {
+  public void countUpdate(Ledger ledger, Execution execution) {
     int previousCount = fingerprintCount;
-    fingerprintCount = Objects.requireNonNull(log.findLedger()).getFingerprintCount();
+    fingerprintCount = ledger.getFingerprintCount();
     replayWork +=
         UPDATE_WORK
             + execution.results().size()
@@ -100,9 +100,10 @@ public final class Snapshotter {
   }
 
   public void onAppended(Execution execution) {
-    countUpdate(execution);
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    countUpdate(ledger, execution);
     if (snapshotBytes < 0) {
-      snapshotBytes = 80L * Objects.requireNonNull(log.findLedger()).getWalletCount();
+      snapshotBytes = 80L * ledger.getWalletCount();
     }
     // The replicas of a ledger use different thresholds, so that they do not all pause at once.
     long threshold =

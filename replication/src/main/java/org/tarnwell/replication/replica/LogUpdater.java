@@ -1,7 +1,10 @@
 package org.tarnwell.replication.replica;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -36,6 +39,9 @@ final class LogUpdater implements LogWriter {
 
   /** The head after the last step back on a certified fork. The log may lack its certificate. */
   private @Nullable UpdateId forkParent;
+
+  /** They wait for the state. A load that replaces another one inherits them. */
+  private final Queue<Runnable> loadCallbacks = new ArrayDeque<>();
 
   LogUpdater(
       NodeContext context,
@@ -177,9 +183,8 @@ final class LogUpdater implements LogWriter {
     sessions.listSessions().forEach(session -> session.rules.onLogTruncated(log.getHeight()));
     calls.failPendingCalls("the node rolled back uncommitted updates");
     if (isCertified) {
-      reloadState();
       // Peers refuse the stored snapshot if the certificate in its proof is void.
-      sync.snapshotter.snapshotHead();
+      loadState(sync.snapshotter::snapshotHead);
     } else {
       undoUpdates();
     }
@@ -190,31 +195,62 @@ final class LogUpdater implements LogWriter {
     sync.snapshotter.cancelSnapshot();
     if (log.undoUpdates()) {
       channels.onUndone();
-    } else {
+    } else if (log.getHashingStage().isLoading()) {
       reloadState();
+    } else {
+      // The rest of the event may belong to a live epoch, whose signing rules need the state.
+      loadStateAtOnce();
     }
   }
 
   void onRollbackFinished() {
     sync.download.stopDownload();
     timers.silence.resetTimer();
-    reloadState();
-    log.resetChecks();
-    applyChain();
+    loadState(
+        () -> {
+          log.resetChecks();
+          applyChain();
+        });
   }
 
   @Override
   public void reloadState() {
+    loadState(() -> {});
+  }
+
+  void loadState(Runnable onLoaded) {
+    loadCallbacks.add(onLoaded);
+    log.getHashingStage().startLoad(beginLoad(1), this::finishLoad);
+  }
+
+  /** Blocks the node's other ledgers, and hashes each replayed wallet only once. */
+  void loadStateAtOnce() {
+    BooleanSupplier step = beginLoad(Long.MAX_VALUE);
+    boolean isLoaded = false;
+    while (!isLoaded) {
+      isLoaded = step.getAsBoolean();
+    }
+    finishLoad();
+  }
+
+  private BooleanSupplier beginLoad(long updatesPerStep) {
     sync.snapshotter.resetSnapshot();
     channels.resetState();
-    log.loadState(
-        execution -> {
-          sync.snapshotter.countUpdate(execution);
+    return log.beginLoad(
+        updatesPerStep,
+        (ledger, execution) -> {
+          sync.snapshotter.countUpdate(ledger, execution);
           channels.onExecuted(execution);
         });
+  }
+
+  private void finishLoad() {
     channels.repairs.followState();
     channels.outbound.loadHeads();
     channels.outbound.onCertified();
+    while (!loadCallbacks.isEmpty() && !log.getHashingStage().isLoading()) {
+      loadCallbacks.remove().run();
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.tarnwell.replication.log.EvidenceTrimmer;
 import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.RefusedPayments;
+import org.tarnwell.replication.log.StateLoader;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.replication.storage.LedgerLog;
@@ -73,10 +74,11 @@ public final class Replica {
   /** The last epoch whose updates above the endorsed base this process has dropped. */
   private int truncatedEpoch;
 
-  public Replica(NodeContext context, int id) {
+  /** isNodeStarting is whether the node serves no ledger yet, so that the load may block it. */
+  public Replica(NodeContext context, int id, boolean isNodeStarting) {
     this.context = context;
     host = new StoppableHost(context.host());
-    hashing = new HashingStage(host, this::finishEvent);
+    hashing = new HashingStage(host, this::finishEvent, this::onChainAdvanced);
     NodeContext own = context.withHost(hashing.createSuspendingHost());
     drivenContext = own.withHost(new DrivenHost(own.host(), this::finishEvent));
     log = new LedgerHead(drivenContext, id, hashing);
@@ -106,8 +108,12 @@ public final class Replica {
     liquidity =
         new LiquidityManager(
             context.settings(), context.host(), context.chain(), id, context.self());
-    writer.reloadState();
-    log.resetChecks();
+    if (isNodeStarting) {
+      writer.loadStateAtOnce();
+      log.resetChecks();
+    } else {
+      writer.loadState(log::resetChecks);
+    }
   }
 
   private EpochSession createSession(EpochRecord record) {
@@ -120,8 +126,8 @@ public final class Replica {
 
   /** Carries out what follows from the event's changes. Nothing that it calls re-enters it. */
   private void finishEvent() {
-    if (hashing.isHashing()) {
-      // The event continues when the hashes arrive.
+    if (hashing.isHashing() || hashing.isLoading()) {
+      // The event continues when the hashes or the state arrive.
       return;
     }
     sessions.listSessions().forEach(EpochSession::updateRole);
@@ -149,6 +155,11 @@ public final class Replica {
 
   private EpochSession getLiveSession() {
     return Objects.requireNonNull(sessions.findLiveSession());
+  }
+
+  /** While it is, the replica gets no message, call, timer or block, as if it were stopped. */
+  public boolean isLoading() {
+    return hashing.isLoading();
   }
 
   /** Runs event now, or once the replica has appended the update that it is hashing. */
@@ -374,6 +385,9 @@ public final class Replica {
   }
 
   public void closeReplica() {
+    if (isLoading()) {
+      host.stopCallbacks();
+    }
     log.closeLog();
     timers.closeTimers();
     sessions.retainSessions(List.of());
@@ -394,6 +408,11 @@ public final class Replica {
   /** Returns the state at the head, which the caller must not modify, or null during hashing. */
   public @Nullable Ledger findLedger() {
     return hashing.isHashing() ? null : log.findLedger();
+  }
+
+  /** See {@link LedgerHead#beginCopy}. {@link #findLedger} must not be null. */
+  public StateLoader beginCopy() {
+    return log.beginCopy();
   }
 
   /**

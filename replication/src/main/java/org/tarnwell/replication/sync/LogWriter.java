@@ -22,7 +22,7 @@ public interface LogWriter {
   /** Returns the state to the log's head, after it executed updates that the log lacks. */
   void undoUpdates();
 
-  /** Rebuilds the state from storage, in time proportional to its size. */
+  /** Rebuilds the state from storage. Until that ends, the replica has none and is suspended. */
   void reloadState();
 
   /**

@@ -21,7 +21,6 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
-import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Fetches and verifies a snapshot for a replica that has no state or is far behind. */
 public final class SnapshotDownload {
@@ -347,26 +346,35 @@ public final class SnapshotDownload {
     }
   }
 
-  /** A deferred restore replaces the state within this event, so no other part sees it missing. */
+  /** A deferred restore replaces the state while the replica is suspended. */
   private void finishTransfer(SnapshotTransfer complete) {
-    if (complete.isRestoreDeferred()) {
+    boolean isDeferred = complete.isRestoreDeferred();
+    if (isDeferred) {
       snapshotter.resetSnapshot();
       log.releaseState();
     }
-    Ledger restored;
+    log.getHashingStage()
+        .startLoad(
+            () -> runRestoreStep(complete),
+            () -> {
+              Ledger restored = complete.findLedger();
+              if (restored != null) {
+                installSnapshot(complete, restored);
+              } else if (isDeferred) {
+                writer.reloadState();
+              }
+            });
+  }
+
+  /** Returns whether the snapshot is restored or rejected. */
+  private boolean runRestoreStep(SnapshotTransfer complete) {
     try {
-      restored = complete.createLedger();
+      complete.restoreStep();
+      return complete.findLedger() != null;
     } catch (MalformedException exception) {
       rejectSnapshot(exception);
-      if (complete.isRestoreDeferred()) {
-        writer.reloadState();
-      }
-      return;
+      return true;
     }
-    int sender = peer;
-    transfer = null;
-    peer = -1;
-    installSnapshot(sender, complete.manifest, complete.draft, restored);
   }
 
   private void rejectSnapshot(MalformedException cause) {
@@ -406,12 +414,15 @@ public final class SnapshotDownload {
         && (handover == null || handover.header().handoverEpoch() != epoch);
   }
 
-  private void installSnapshot(
-      int sender, SnapshotManifest accepted, SnapshotStore.Draft draft, Ledger restored) {
+  private void installSnapshot(SnapshotTransfer complete, Ledger restored) {
+    SnapshotManifest accepted = complete.manifest;
+    int sender = peer;
+    transfer = null;
+    peer = -1;
     context
         .host()
         .logEvent("snapshot_installed", log.getLedgerId(), "height=" + accepted.header().height());
-    log.installSnapshot(accepted, draft, restored);
+    log.installSnapshot(accepted, complete.draft, restored);
     policy.onSnapshotInstalled(getMissingCount());
     writer.onSnapshotInstalled(sender, accepted);
   }

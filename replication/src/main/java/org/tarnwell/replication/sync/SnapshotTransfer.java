@@ -14,10 +14,15 @@ import org.tarnwell.replication.storage.SnapshotStore;
  * deferred also restored on arrival, so that no event takes long.
  */
 final class SnapshotTransfer {
+  /** The encoded size of a wallet with a recovery key, by which a restore is charged. */
+  private static final int WALLET_BYTES = 160;
+
   final SnapshotManifest manifest;
   final SnapshotStore.Draft draft;
   private final NodeHost host;
   private @Nullable SnapshotReader reader;
+  private int restoredCount;
+  private @Nullable Ledger ledger;
 
   SnapshotTransfer(SnapshotManifest manifest, SnapshotStore.Draft draft, NodeHost host) {
     this.host = host;
@@ -26,9 +31,10 @@ final class SnapshotTransfer {
     reader = new SnapshotReader(manifest.header());
   }
 
-  /** Frees the partial state. {@link #createLedger} then restores all stored chunks. */
+  /** Frees the partial state. {@link #restoreStep} then restores all stored chunks. */
   void deferRestore() {
     reader = null;
+    restoredCount = 0;
   }
 
   boolean isRestoreDeferred() {
@@ -49,16 +55,25 @@ final class SnapshotTransfer {
     return draft.getChunkCount() == manifest.chunkCount();
   }
 
-  /** Returns the verified state, or throws MalformedException. */
-  Ledger createLedger() {
-    if (reader != null) {
-      return reader.createLedger();
+  /**
+   * Restores the next stored chunk, or else verifies the state. It may throw MalformedException.
+   */
+  void restoreStep() {
+    if (reader == null) {
+      reader = new SnapshotReader(manifest.header());
     }
-    SnapshotReader deferred = new SnapshotReader(manifest.header());
-    for (int index = 0; index < manifest.chunkCount(); index++) {
-      restoreChunk(deferred, draft.getChunk(index));
+    if (restoredCount == manifest.chunkCount()) {
+      ledger = reader.createLedger();
+      return;
     }
-    return deferred.createLedger();
+    Bytes chunk = draft.getChunk(restoredCount);
+    host.recordExecution(chunk.getLength() / WALLET_BYTES);
+    restoreChunk(reader, chunk);
+  }
+
+  /** Returns the state once {@link #restoreStep} has verified it. */
+  @Nullable Ledger findLedger() {
+    return ledger;
   }
 
   /** Forged chunks must not end the process, and neither must a state that is too large for it. */
@@ -69,5 +84,6 @@ final class SnapshotTransfer {
               .formatted(manifest.chunkCount()));
     }
     target.readChunk(chunk);
+    restoredCount++;
   }
 }

@@ -52,7 +52,7 @@ final class InboundChannelsTest {
           null,
           0);
   private final LedgerHead log =
-      new LedgerHead(context, 0, new HashingStage(context.host(), () -> {}));
+      new LedgerHead(context, 0, new HashingStage(context.host(), () -> {}, () -> {}));
   private final Leadership leadership =
       (Leadership)
           Proxy.newProxyInstance(
@@ -64,7 +64,7 @@ final class InboundChannelsTest {
 
   @BeforeEach
   void loadLedger() {
-    log.loadState(_ -> {});
+    assertThat(log.beginLoad(1, (_, _) -> {}).getAsBoolean()).isTrue();
   }
 
   @Test

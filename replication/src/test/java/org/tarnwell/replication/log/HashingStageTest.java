@@ -34,7 +34,8 @@ final class HashingStageTest {
           return offloaded;
         }
       };
-  private final HashingStage stage = new HashingStage(host, createStep("finish"));
+  private final HashingStage stage =
+      new HashingStage(host, createStep("finish"), createStep("chain"));
 
   private Runnable createStep(String name) {
     return () -> trace.add(name);
