@@ -310,6 +310,11 @@ public final class SimulatedNode {
             > EventLoop.BLOCK_MICROS;
   }
 
+  /** Returns for how much longer the last event blocks the process. */
+  public long getBusyMicros() {
+    return process == null ? 0 : process.thread.getBusyMicros();
+  }
+
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
   public void replaceDisk(SimulatedDisk replacement, boolean restored) {
     disk = replacement;

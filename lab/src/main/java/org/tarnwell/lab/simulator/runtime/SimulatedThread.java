@@ -36,6 +36,11 @@ final class SimulatedThread {
     return elapsedMicros;
   }
 
+  /** Returns for how much longer the last event keeps the thread busy. */
+  long getBusyMicros() {
+    return busyUntilMicros - loop.getTimeMicros();
+  }
+
   void chargeTime(long micros) {
     elapsedMicros += isInEvent ? micros : 0;
   }
