@@ -121,7 +121,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [request-tags](request-tags.md): Request tags in place of the members' signature checks
 - [reserves-and-netting](reserves-and-netting.md): Reserves and netting
 - [review-0-5](review-0-5.md): Independent review of release 0.5.0's declarations, changed tests and limits
-- [rollback](rollback.md): Rolling back by reloading a snapshot
+- [rollback](rollback.md): Rolling back by an undo log
 - [roofline](roofline.md): Roofline
 - [rotation-pause](rotation-pause.md): The pause when one conviction rotates 30 quorums
 - [runbook-checker](runbook-checker.md): Checkers that declare a loss
@@ -184,7 +184,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j30-false-overload](bugs/j30-false-overload.md): A false pause or refusal throttles a ledger without limit
 - [j31-slow-minority](bugs/j31-slow-minority.md): A minority can slow a ledger down and keep its seats
 - [j32-leader-splits-heads](bugs/j32-leader-splits-heads.md): A dishonest leader forces a freeze that blames nobody (J32)
-- [j33-reload-blocks-node](bugs/j33-reload-blocks-node.md): A rollback blocks all ledgers of a node
 - [j35-lead-on-slow-machine](bugs/j35-lead-on-slow-machine.md): The lead can stay on a slow machine
 - [j36-client-waits](bugs/j36-client-waits.md): Three kinds of call wait for members or the chain (J36)
 - [j37-missing-headroom](bugs/j37-missing-headroom.md): Missing headroom refunds or delays payments
@@ -414,6 +413,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j26-view-without-slow-member](bugs/j26-view-without-slow-member.md): A leader change under overload stalled a ledger for 10 s
 - [j27-disputed-freeze](bugs/j27-disputed-freeze.md): One dead and one diverged member freeze a ledger for over 30 blocks
 - [j3-edited-row-of-0-2](bugs/j3-edited-row-of-0-2.md): An edited row of a batch of release 0.2 is paid twice (J3)
+- [j33-reload-blocks-node](bugs/j33-reload-blocks-node.md): A rollback blocked all ledgers of a node
 - [j34-slow-start](bugs/j34-slow-start.md): A slow start causes a takeover, and costs seats (J34)
 - [j38-chain-clock](bugs/j38-chain-clock.md): A wrong clock at the chain's start, and a suspend of its host, shifted every ledger's time
 - [j39-redraw-restarts-silence](bugs/j39-redraw-restarts-silence.md): A silent operator keeps its ledger when its quorum is redrawn (J39)

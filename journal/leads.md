@@ -123,7 +123,6 @@ None has a test.
 
 | lead | what was seen |
 | --- | --- |
-| The lab's equivocation fails on a large ledger | `ForkAttack` copies the state on the core thread, and [loses the lead first](where-the-time-goes.md#why-the-last-were-last). The wait after fraud is therefore unmeasured at full size |
 | A second lab network in a recreated `--dir` halts its chain | The first one's marker in `/dev/shm` has the same path and network id |
 | Two dead nodes of 12 froze ledgers with 7 members that had lost only one | Probably too few witnesses; not confirmed. The manual warns only below 12 operators |
 | An operator that yielded for a stall stays away for up to 200 s | A member led ledger 0 through the national peak. Its cost was not measured |
@@ -139,7 +138,7 @@ Both were suspected of coming from [the early removals](dead-minority-outage.md)
 | seed | check | cause | patched replay |
 | --- | --- | --- | --- |
 | 71000157 | `FreezesEnd` on ledger 2 | Four disks are lost. Ledger 2's selection awaits the inbound heads of ledger 1, of whose 5 members only one kept its state. Ledger 1's declaration needs `--force`, which the simulated administrator does not give, so it never selects. The model stops waiting for ledger 1, but not for its peer. It is the wait of [a ledger without a copy](bugs/ledger-without-a-copy-stalls-peers.md), although here a copy exists | With ledger 1's declaration forced, the seed passes |
-| 71002352 | `LoadIsNoFault`: missing votes on ledger 7 | A yield on the overloaded ledger 0 drops an update, and [the reload blocks two nodes](bugs/j33-reload-blocks-node.md#without-fraud) that are members of other ledgers | With those accusations suppressed, it fails 3 s later with a stall accusation |
+| 71002352 | `LoadIsNoFault`: missing votes on ledger 7 | A yield on the overloaded ledger 0 drops an update, and [the reload, since removed, blocks two nodes](bugs/j33-reload-blocks-node.md) that are members of other ledgers | With those accusations suppressed, it fails 3 s later with a stall accusation |
 
 A wrong guess for the second: counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
 

@@ -134,7 +134,7 @@ MUTANTS = {
     ],
     "invalid updates restart the signature checks": [
         Edit("UpdateIngest", "invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));", ""),
-        Edit("LogUpdater", "public void reloadState() {", "public void reloadState() { log.resetChecks();"),
+        Edit("LogUpdater", "public void undoUpdates() {", "public void undoUpdates() { log.resetChecks();"),
     ],
     "members keep no certificate of an executed delivery": [
         Edit("InboundChannels", "{ sourceCertificates.addCertificate(delivery); } } }", "{} } }"),

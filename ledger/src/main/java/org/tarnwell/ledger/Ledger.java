@@ -38,7 +38,10 @@ import org.tarnwell.protocol.wallet.WalletState;
 /** The state machine of one ledger (docs/ledger.md). Not thread-safe. */
 public final class Ledger {
   /** Exceeds the updates by which a head can be ahead of its newest certificate. */
-  private static final int KEPT_HEADS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
+  private static final int KEPT_TOTALS_PROOFS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
+
+  /** Bounds the undo log of a replica that executes committed updates before their certificate. */
+  private static final int MAX_UNDO_UPDATES = 4 * Limits.MAX_UNCERTIFIED_UPDATES;
 
   private final LedgerState state;
   private final NavigableMap<Long, RunningTotals.Proof> totalsProofs = new TreeMap<>();
@@ -590,13 +593,13 @@ public final class Ledger {
   void setHead(Header header, boolean hasComputedRoot) {
     if (hasComputedRoot && state.hasFormatFourRules()) {
       totalsProofs.put(header.height(), state.createTotalsProof());
-      totalsProofs.headMap(header.height() - KEPT_HEADS).clear();
+      totalsProofs.headMap(header.height() - KEPT_TOTALS_PROOFS).clear();
     }
     head = header;
     headId = header.computeId();
     isUpdating = false;
     // The genesis is never undone, and each of its updates opens thousands of wallets.
-    state.undoLog.discardBelow(header.height() - (header.epoch() == 0 ? 0 : KEPT_HEADS));
+    state.undoLog.discardBelow(header.height() - (header.epoch() == 0 ? 0 : MAX_UNDO_UPDATES));
     if (header.height() >= minUndoHeight) {
       state.addCheckpoint(header);
     }

@@ -91,34 +91,4 @@ class StateLoadScenariosTest {
     assertThat(maxDelayMicros).isLessThan(MAX_DELAY_MICROS);
     assertThat(scenario.world.getNode(0).copyLedger(0).getHeadId().epoch()).isGreaterThan(1);
   }
-
-  /** The simulator's snapshots have one chunk, so this shows only that the restore can pause. */
-  @Test
-  void replicaIsAbsentDuringADeferredRestore() {
-    Scenario scenario = createScenario(5);
-    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
-    scenario.world.getNode(5).setHeapLow(true);
-    scenario.faults.stopNode(5, 1);
-    scenario.dropMessages(
-        (sender, recipient, message) -> {
-          if (recipient == 5 && message instanceof PeerMessage.SnapshotChunk) {
-            scenario.world.getNode(5).setCpuCosts(SLOW_COSTS);
-          }
-          if (recipient != 5
-              || !(message instanceof PeerMessage.Updates page)
-              || events.contains("snapshot_installed")) {
-            return false;
-          }
-          scenario.injectMessage(
-              sender, 5, new PeerMessage.Updates(0, List.of(), page.certificate()));
-          return true;
-        });
-    scenario.simulation.runUntil(
-        "a restore", 8, () -> scenario.world.getNode(5).getBusyMicros() > 100_000);
-
-    assertThat(events).doesNotContain("snapshot_installed");
-    assertThat(scenario.world.getNode(5).copyLedger(0)).isNull();
-    scenario.simulation.runUntil("an install", 1, () -> events.contains("snapshot_installed"));
-    scenario.finishScenario();
-  }
 }

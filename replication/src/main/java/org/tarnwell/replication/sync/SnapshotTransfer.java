@@ -14,9 +14,6 @@ import org.tarnwell.replication.storage.SnapshotStore;
  * deferred also restored on arrival, so that no event takes long.
  */
 final class SnapshotTransfer {
-  /** The encoded size of a wallet with a recovery key, by which a restore is charged. */
-  private static final int WALLET_BYTES = 160;
-
   final SnapshotManifest manifest;
   final SnapshotStore.Draft draft;
   private final NodeHost host;
@@ -66,9 +63,7 @@ final class SnapshotTransfer {
       ledger = reader.createLedger();
       return;
     }
-    Bytes chunk = draft.getChunk(restoredCount);
-    host.recordExecution(chunk.getLength() / WALLET_BYTES);
-    restoreChunk(reader, chunk);
+    restoreChunk(reader, draft.getChunk(restoredCount));
   }
 
   /** Returns the state once {@link #restoreStep} has verified it. */

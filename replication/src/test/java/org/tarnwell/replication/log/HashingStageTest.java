@@ -15,11 +15,17 @@ import org.tarnwell.replication.host.NodeHost;
 final class HashingStageTest {
   private final List<String> trace = new ArrayList<>();
   private final Queue<Runnable> hostEvents = new ArrayDeque<>();
+  private long timeMicros;
   private final NodeHost host =
       new ForwardingHost(new ChainFixture().host) {
         @Override
         public void scheduleTask(long delayMicros, Runnable task) {
           hostEvents.add(task);
+        }
+
+        @Override
+        public long getTimeMicros() {
+          return timeMicros;
         }
 
         @Override
@@ -43,6 +49,47 @@ final class HashingStageTest {
 
   private void startHashing() {
     stage.startHashing(createStep("hash"), createStep("append"));
+  }
+
+  /** Each of the two steps takes a second. */
+  private void startLoad(String name, Runnable onLoaded) {
+    Queue<Boolean> results = new ArrayDeque<>(List.of(false, true));
+    stage.startLoad(
+        () -> {
+          trace.add(name);
+          timeMicros += 1_000_000;
+          return results.remove();
+        },
+        onLoaded);
+  }
+
+  /** As a forged snapshot does, the first load ends in a second one. */
+  @Test
+  void eventsAndTheChainWaitForConsecutiveLoads() {
+    startLoad("restore", () -> startLoad("reload", createStep("loaded")));
+    stage.runEvent(createStep("event"));
+    stage.joinStage();
+    assertThat(stage.isLoading()).isTrue();
+    assertThat(trace).containsExactly("restore");
+
+    while (!hostEvents.isEmpty()) {
+      hostEvents.remove().run();
+    }
+
+    assertThat(trace)
+        .containsExactly("restore", "restore", "reload", "reload", "loaded", "chain", "event");
+  }
+
+  @Test
+  void replacedLoadRunsNoFurtherStep() {
+    startLoad("first", createStep("first loaded"));
+    startLoad("second", createStep("second loaded"));
+
+    while (!hostEvents.isEmpty()) {
+      hostEvents.remove().run();
+    }
+
+    assertThat(trace).containsExactly("first", "second", "second", "second loaded", "chain");
   }
 
   @Test
