@@ -9,7 +9,6 @@ import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeHost;
-import org.tarnwell.replication.message.PeerMessage;
 
 /** A node's thread stays responsive although its state of ledger 0 takes over 5 s to load. */
 class StateLoadScenariosTest {
