@@ -18,5 +18,7 @@ The lab's `ForkAttack` copied the state in one event too, and so lost the lead o
 | Equivocation: longest wait between other ledgers | 2.6 s | 0.3 s |
 | Equivocation: changes of leader on other ledgers | 6 | 0 |
 
+In a network of 7 with the same large ledger, a member lost its seat and was drawn again. The longest wait of any payment was 2.2 s with `d57c3a2d`, where that node lost the lead of its own ledger, and 0.7 s with the slices.
+
 **Tests.** `SlowMachineScenariosTest.fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload` and `slowReloadCostsNoSeat`, which no longer exempt a blocked thread, and `StateLoadScenariosTest`.
 `UndoTest` and `UndoAssertions` check the undo log itself. The simulator charges nothing for a deferred restore, so only `HashingStageTest` covers its slices.
