@@ -50,6 +50,7 @@ Two members were then paused during the flood, and their ledger had a new epoch 
 
 A starved node detects a silent peer later, by the clock's factor, and so does a quorum whose majority needs that node's accusation. A closed connection still moves the lead at once.
 The first payments of a dense cluster waited up to 10.5 s instead of 3.9 s, at 1,000/s on 2 cores, while the cluster was ready about 20 s sooner.
+Three alternating runs of `benchmarks/measure efficiency --cores 16` on a quiet host completed 69,183, 81,567 and 84,575 transfers/s before, and 74,715, 85,894 and 76,726 after: no difference beyond their spread.
 A kernel without scheduler statistics reports no wait, and a hypervisor's steal is not counted.
 
 ## Tests
