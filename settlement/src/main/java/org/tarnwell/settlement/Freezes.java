@@ -159,7 +159,8 @@ final class Freezes {
   /**
    * Returns the removals that expire in this block whatever their deadline, because the ledger
    * cannot resume without them. One block has published them all, so a running member had the time
-   * to answer, and a coalition must give up a seat to redraw that of a restarting member.
+   * to answer. To redraw the seat of a restarting member, a coalition must give up one of its own,
+   * or keep an honest member's write from the witnesses.
    */
   List<Removal> listEarlyRemovals(LedgerState ledger) {
     long height = state.getNextHeight();
@@ -168,9 +169,26 @@ final class Freezes {
             || (state.hasFormatFiveRules()
                 && ledger.removals.values().stream()
                     .allMatch(removal -> removal.requestedAt() < height));
-    return state.requiresEndorsements() && arePublished && isAwaitingRemovals(ledger)
+    if (!state.requiresEndorsements() || !arePublished) {
+      return List.of();
+    }
+    return isAwaitingRemovals(ledger)
         ? listNonReporterRemovals(ledger)
-        : List.of();
+        : listBlockingRemovals(ledger);
+  }
+
+  /**
+   * Returns the removals of the non-reporters without which no lock commits. A majority's reports
+   * include an honest member's, whose write to the witnesses was overdue.
+   */
+  private List<Removal> listBlockingRemovals(LedgerState ledger) {
+    return listNonReporterRemovals(ledger).stream()
+        .filter(
+            removal ->
+                state.hasFormatFiveRules()
+                    && Witnesses.countNamingReports(ledger.reports, removal.member())
+                        >= ledger.getCurrentEpoch().getThresholds().majority())
+        .toList();
   }
 
   /** Returns the pending removals that the window's start found or requested. */
@@ -202,15 +220,9 @@ final class Freezes {
     EpochRecord epoch = ledger.getCurrentEpoch();
     Bases.Decision decision = bases.findDecision(ledger);
     Verdict verdict = decideVerdict(epoch, ledger.reports);
-    // A lock without a certificate suggests unwritable witnesses. That stall would repeat with the
-    // same non-reporter.
-    boolean isAwaitingContestedRemoval =
-        state.requiresEndorsements()
-            && verdict == Verdict.BLAMELESS
-            && isContested(ledger)
-            && Bases.hasUncertifiedLock(ledger)
-            && !listNonReporterRemovals(ledger).isEmpty();
-    if (decision == null || isAwaitingContestedRemoval || awaitPresentMajority(ledger)) {
+    if (decision == null
+        || isAwaitingBlockingRemoval(ledger, verdict)
+        || awaitPresentMajority(ledger)) {
       return;
     }
     UpdateId base = decision.base();
@@ -248,6 +260,19 @@ final class Freezes {
       epochs.resumeLedger(ledger, base);
     }
     challengeNewcomers(ledger, epoch);
+  }
+
+  /** Returns whether unwritable witnesses would stall the next epoch beside a non-reporter. */
+  private boolean isAwaitingBlockingRemoval(LedgerState ledger, Verdict verdict) {
+    if (state.hasFormatFiveRules()) {
+      return !listBlockingRemovals(ledger).isEmpty();
+    }
+    // Format 4 infers that from a lock without a certificate.
+    return state.requiresEndorsements()
+        && verdict == Verdict.BLAMELESS
+        && isContested(ledger)
+        && Bases.hasUncertifiedLock(ledger)
+        && !listNonReporterRemovals(ledger).isEmpty();
   }
 
   /**

@@ -66,8 +66,12 @@ final class Witnesses {
         && epoch.listMembers().stream()
             .anyMatch(
                 member ->
-                    reports.stream().filter(report -> report.notVoting().contains(member)).count()
-                        >= frozen.getThresholds().voteThreshold());
+                    countNamingReports(reports, member) >= frozen.getThresholds().voteThreshold());
+  }
+
+  /** Returns how many of reports have member in {@link Report#notVoting}. */
+  static long countNamingReports(List<Report> reports, int member) {
+    return reports.stream().filter(report -> report.notVoting().contains(member)).count();
   }
 
   /** Marks the ledgers whose witness sets are outdated for renewal; runs at a block's end. */

@@ -75,24 +75,59 @@ class SeatTest {
         .isEmpty();
   }
 
-  /**
-   * While enough members to commit are present, the full wait applies. Nobody certified the lock.
-   */
+  /** Nobody certified the lock, and every report names the last member as blocking it. */
   @ParameterizedTest
-  @CsvSource({"5,3,1", "7,5,1", "7,4,1", "3,2,1", "5,4,3", "7,6,3"})
+  @CsvSource({"5,3,1", "7,5,1", "7,4,1", "3,2,1", "5,4,1", "7,6,1"})
   void resumesWithTheDeadMembersReplaced(int quorumSize, int liveCount, int expectedBlocks) {
     TestNetwork stalled = new TestNetwork(40, quorumSize, 50, 1);
     Header locked = stalled.createHeader(0, 1);
     stalled.commitTransactions(
         stalled.createFreeze(
             stalled.createReports(
-                0, liveCount, report -> report.withProof(stalled.lockHeader(locked))),
+                0,
+                liveCount,
+                report ->
+                    report.withProof(stalled.lockHeader(locked)).withNotVoting(List.of(quorumSize))),
             locked));
     assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(expectedBlocks);
     assertThat(stalled.listMembers(0))
         .hasSize(quorumSize)
         .filteredOn(member -> member <= quorumSize)
         .isEqualTo(IntStream.rangeClosed(1, liveCount).boxed().toList());
+  }
+
+  /** Member 5 is restarting, and its removal is published. Two reports name it falsely. */
+  @Test
+  void minorityNeitherShortensARemovalNorDelaysTheNextEpoch() {
+    network.commitTransactions(network.createAccuse(0, 5, Accusation.Kind.ABSENCE));
+    Header locked = network.createHeader(0, 1);
+    network.commitTransactions(
+        network.createFreeze(
+            network.createReports(
+                0,
+                4,
+                report ->
+                    report
+                        .withProof(network.lockHeader(locked))
+                        .withNotVoting(report.getMember() <= 2 ? List.of(5) : List.of())),
+            locked));
+
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
+    network.createBlock();
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void blockingMemberKeepsItsSeatByAPresenceInTheNextBlock() {
+    network.commitTransactions(
+        network.createFreeze(
+            network.createReports(0, 4, report -> report.withNotVoting(List.of(5))), null));
+    assertThat(network.getLedger(0).takeover()).isNotNull();
+
+    network.commitTransactions(network.createPresence(5));
+
+    assertThat(network.getLedger(0).takeover()).isNull();
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
   }
 
   @Test

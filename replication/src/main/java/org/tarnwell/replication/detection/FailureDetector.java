@@ -1,6 +1,7 @@
 package org.tarnwell.replication.detection;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.context.Deadline;
@@ -220,12 +221,20 @@ public final class FailureDetector {
     return progress.isTiming(epoch) && progress.isStalled() && !areMembersStarting();
   }
 
-  /** Returns whether the epoch should be frozen before its stall timeout, for lack of members. */
-  public boolean lacksVoteThreshold() {
+  /**
+   * Returns whether the epoch should be frozen before its stall timeout, for lack of members. After
+   * a majority has returned, the others get the activity timeout to follow, or only the failover
+   * timeout if the chain has missed them too.
+   */
+  public boolean lacksVoteThreshold(BooleanSupplier isConfirmedByChain) {
     return progress.isTiming(epoch)
         && progress.hasStoppedCommitting()
         && !peers.isVoteThresholdHeard()
-        && !areMembersStarting();
+        && !areMembersStarting()
+        && progress.getRunningMicros()
+            >= (isConfirmedByChain.getAsBoolean()
+                ? timeouts.failoverMicros()
+                : timeouts.getActivityMicros());
   }
 
   /**

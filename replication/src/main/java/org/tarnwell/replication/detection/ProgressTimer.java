@@ -166,10 +166,20 @@ public final class ProgressTimer {
   boolean hasStoppedCommitting() {
     long now = clock.getTimeMicros();
     return hasCommitted(observed.epoch())
-        && observed.chainHeight() > 0
-        && observedAtMicros - runningSinceMicros >= timeouts.getActivityMicros()
         && now - committedAtMicros >= timeouts.getActivityMicros() - timeouts.getTickMicros()
-        && now - blockAtMicros <= timeouts.blockMicros() + 2 * timeouts.getTickMicros();
+        && isChainOnTime();
+  }
+
+  /** Returns whether no block is overdue, so that a freeze can end. */
+  public boolean isChainOnTime() {
+    return observed.chainHeight() > 0
+        && clock.getTimeMicros() - blockAtMicros
+            <= timeouts.blockMicros() + 2 * timeouts.getTickMicros();
+  }
+
+  /** Returns for how long the epoch has been running without a break, as of the last tick. */
+  long getRunningMicros() {
+    return observedAtMicros - runningSinceMicros;
   }
 
   /** Returns whether an update of the epoch has committed lately. */

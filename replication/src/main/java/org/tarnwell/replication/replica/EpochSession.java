@@ -497,6 +497,7 @@ final class EpochSession {
     if (detector.isStalled()) {
       takeover.accuseParticipant(rules.getRecord().operator(), Accusation.Kind.STALL);
     }
+    takeover.accuseBlockingMembers(timers.progress.isChainOnTime());
     role.onTick();
     // A minority could keep this node from signing, or from the lead, for the whole epoch.
     takeover.onTick(

@@ -2,6 +2,7 @@ package org.tarnwell.replication.takeover;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
@@ -109,6 +110,40 @@ public final class TakeoverCoordinator {
             || rules.getRecord().state() == EpochRecord.State.ACTIVE)) {
       accusations.accuseParticipant(accused, kind);
       freezeIfAccused();
+    }
+  }
+
+  /**
+   * Returns whether the chain shows too few members to commit: the others are absent, or have left
+   * a removal unanswered for a block.
+   */
+  public boolean doesChainLackVoteThreshold() {
+    return rules.getRecord().listMembers().stream()
+            .filter(member -> !hasUnansweredRemoval(member))
+            .filter(member -> !Objects.requireNonNull(context.chain().findOperator(member)).absent())
+            .count()
+        < thresholds.voteThreshold();
+  }
+
+  private boolean hasUnansweredRemoval(int member) {
+    return log.getEpochs().getRecord().removals().stream()
+        .anyMatch(
+            removal ->
+                removal.member() == member && removal.requestedAt() < context.chain().getHeight());
+  }
+
+  /**
+   * Without a write quorum of witnesses, a commit needs every member. The chain first asks the
+   * missing one for its presence. If that stays unanswered, a freeze replaces it in one block.
+   */
+  public void accuseBlockingMembers(boolean isChainOnTime) {
+    List<Integer> blockingMembers = witnessWriter.listBlockingMembers();
+    if (!blockingMembers.isEmpty()) {
+      accuseParticipant(
+          rules.getRecord().operator(),
+          isChainOnTime && blockingMembers.stream().anyMatch(this::hasUnansweredRemoval)
+              ? Accusation.Kind.STALL
+              : Accusation.Kind.MISSING_VOTES);
     }
   }
 
