@@ -87,7 +87,9 @@ class SeatTest {
                 0,
                 liveCount,
                 report ->
-                    report.withProof(stalled.lockHeader(locked)).withNotVoting(List.of(quorumSize))),
+                    report
+                        .withProof(stalled.lockHeader(locked))
+                        .withNotVoting(List.of(quorumSize))),
             locked));
     assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(expectedBlocks);
     assertThat(stalled.listMembers(0))

@@ -228,7 +228,8 @@ public final class Replica {
     sessions.listSessions().forEach(EpochSession::onPoll);
     // A wait for the tick could make the freeze miss a block.
     EpochSession live = sessions.findLiveSession();
-    if (live != null && live.detector.lacksVoteThreshold(live.takeover::doesChainLackVoteThreshold)) {
+    if (live != null
+        && live.detector.lacksVoteThreshold(live.takeover::doesChainLackVoteThreshold)) {
       live.takeover.accuseParticipant(live.rules.getRecord().operator(), Accusation.Kind.STALL);
     }
     channels.inbound.onPoll();

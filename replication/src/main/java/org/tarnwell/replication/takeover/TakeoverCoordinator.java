@@ -120,7 +120,8 @@ public final class TakeoverCoordinator {
   public boolean doesChainLackVoteThreshold() {
     return rules.getRecord().listMembers().stream()
             .filter(member -> !hasUnansweredRemoval(member))
-            .filter(member -> !Objects.requireNonNull(context.chain().findOperator(member)).absent())
+            .filter(
+                member -> !Objects.requireNonNull(context.chain().findOperator(member)).absent())
             .count()
         < thresholds.voteThreshold();
   }
