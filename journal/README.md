@@ -635,6 +635,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [slow-link-never-syncs](bugs/slow-link-never-syncs.md): A node behind a slow link never finished its sync
 - [slow-member-pauses-sources](bugs/slow-member-pauses-sources.md): One slow member makes a busy ledger pause its sources for longer than it needs
 - [slow-start-chain-host-name](bugs/slow-start-chain-host-name.md): A slow start forfeited the stake behind some host names
+- [small-network-freezes-for-five-blocks](bugs/small-network-freezes-for-five-blocks.md): In a small network, two dead nodes and a paused one stop the ledgers for 5 blocks and more
 - [snapshot-chunk-limit](bugs/snapshot-chunk-limit.md): No node could download a ledger with over 3.05 million wallets that have a recovery key
 - [snapshot-rounds-prolong-outage](bugs/snapshot-rounds-prolong-outage.md): A newcomer refused a large ledger's honest snapshot for 2 blocks
 - [snapshots-hide-diverged-channel](bugs/snapshots-hide-diverged-channel.md): A diverged channel stayed open if every replica of the destination came from a snapshot

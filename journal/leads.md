@@ -124,7 +124,7 @@ None has a test.
 | lead | what was seen |
 | --- | --- |
 | A second lab network in a recreated `--dir` halts its chain | The first one's marker in `/dev/shm` has the same path and network id |
-| Two dead nodes of 12 froze ledgers with 7 members that had lost only one | Probably too few witnesses; not confirmed. The manual warns only below 12 operators |
+| Two dead nodes of 12 froze ledgers with 7 members that had lost only one | [Did not repeat](bugs/small-network-freezes-for-five-blocks.md) with even seats |
 | An operator that yielded for a stall stays away for up to 200 s | A member led ledger 0 through the national peak. Its cost was not measured |
 | A snapshot takes a fifth longer to restore since recovery keys are in the wallets' rows | 744 to 856 ms against 625 to 737; untraced |
 | 3,000 unread event streams cost a leader of 0.4.0 the lead by a timeout | Not repeated in three runs with one core. That leader passed the lead to a member with two, and payments paused for 0.8 to 3.3 s |

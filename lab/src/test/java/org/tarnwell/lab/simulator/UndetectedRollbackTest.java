@@ -119,15 +119,16 @@ class UndetectedRollbackTest {
     scenario.finishScenario();
   }
 
-  /** Member 1 votes at the height of its lost proposal, and member 5 submits both signatures. */
-  @Test
-  void memberOnAnUndetectedOldDiskIsNotConvicted() {
+  /** Member 5 submits the lost proposal of member 1, and any vote of it at that height. */
+  private void rollBackLeadingMember(
+      double downBlocks, double holderDownBlocks, List<Integer> restartedNodes) {
     scenario.faults.killNode(0, 10);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(COMPLETED);
     scenario.simulation.runBlocks(0.15);
     assertThat(scenario.getReplica(5).leader()).isEqualTo(1);
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    rollBackProposal(1, 0.001, 1);
+    rollBackProposal(1, downBlocks, holderDownBlocks);
+    restartedNodes.forEach(node -> scenario.faults.crashNode(node, downBlocks));
     Update lost = proposals.getFirst().update();
     UpdateId lostId = lost.header().computeId();
     SignedAttestation proposal =
@@ -146,8 +147,21 @@ class UndetectedRollbackTest {
                     .getChain()
                     .submitFromNode(5, new Transaction.Equivocation(proposal, vote)));
     scenario.simulation.runBlocks(5);
+  }
+
+  @Test
+  void memberOnAnUndetectedOldDiskIsNotConvicted() {
+    rollBackLeadingMember(0.001, 1, List.of());
 
     expectFailure(
         "undetected-member-rollback", () -> assertThat(scenario.isConvicted(1)).isFalse());
+  }
+
+  /** Without member 5 a commit needs the vote of member 1, so only a new epoch protects it. */
+  @Test
+  void memberIsNotConvictedAfterARestartOfAllParticipants() {
+    rollBackLeadingMember(0.3, 2, List.of(2, 3, 4));
+
+    assertThat(scenario.isConvicted(1)).isFalse();
   }
 }
