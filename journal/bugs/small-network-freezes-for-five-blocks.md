@@ -3,7 +3,7 @@
 **Status:** fixed. What remains is the pause of [a dead minority](j28-minority-pauses-ledger.md) and that of [too few witnesses](../echoes-and-witnesses.md#small-networks).
 
 **Found by** a tester of release 0.4.0. Among 10 operators with 2 s blocks, two that sat in most quorums were killed, and a third was paused for 6 s. All ten ledgers froze, and waits reached 16 to 18 s.
-That workload was not kept. `workloads/outage/small-network.json` has the same faults.
+That workload was not kept. `workloads/outage/small-network.json` reproduces it with quorums of 7, where a write to the witnesses tolerates one dead node.
 
 ## Why each ledger froze
 
@@ -13,12 +13,14 @@ That workload was not kept. `workloads/outage/small-network.json` has the same f
 | The same, and the paused member returned before the freeze's block | Could no longer help | It waited 3 blocks for the dead member's removal, since a lock without a certificate counted as a sign of unwritable witnesses. That also happened in a large network |
 | Lost one member, and more witnesses than a write tolerates | Is needed: only a quorum without a dead member commits without witnesses | 1 for the stall timer, up to 1.3 for the freeze's block, and 3 for the removal. Only a lack of votes had the early removal |
 | Lost two members and the paused one | Needs the paused one | After its return the members waited the whole activity timeout again, which is 2 blocks of 2 s |
+| Lost two seats, with only one running candidate | Is needed | The dead member kept the other seat, for its lower id, and not the paused one. When that returned, no handover could commit, and a second freeze waited for the timeout of the first commit: 4 blocks of 2 s |
 
 ## Fix
 
 - A member whose write is overdue accuses missing votes, so the chain publishes the removal before the freeze.
 - A freeze awaits a non-reporter's removal only if a majority of the reports names it as blocking a lock, and the removal then expires after one published block. That replaces the inference from a lock.
-- Once the blocking member has left its removal unanswered for a block, members accuse a stall without the timer.
+- Once the blocking member has left its removal unanswered for a block, or a pending epoch replaces it, members accuse a stall without the timer.
+- A seat without a candidate stays with the member that has been absent for the shortest time.
 - After a majority returns, the other members get a failover timeout to follow if the chain has missed them too.
 
 No threshold and no rule of the selection changed, so `tools/check_freeze_rule.py` did not.
@@ -47,4 +49,4 @@ A ledger that freezes twice, as in the fourth option, gets a new quorum, as afte
 
 **The lead about 12 operators** with 7 members did not repeat: a write tolerates two dead nodes there, and in a run on real processes only the 5 ledgers with both dead members froze. With uneven seats or mixed quorum sizes the tolerance can differ. The manual now gives it by size.
 
-**Tests.** `SmallNetworkOutageTest`; in `SeatTest`, `resumesWithTheDeadMembersReplaced`, `minorityNeitherShortensARemovalNorDelaysTheNextEpoch` and `blockingMemberKeepsItsSeatByAPresenceInTheNextBlock`.
+**Tests.** `SmallNetworkOutageTest`; in `SeatTest`, `resumesWithTheDeadMembersReplaced`, `minorityNeitherShortensARemovalNorDelaysTheNextEpoch`, `seatWithoutACandidateStaysWithTheMemberThatWasPresentLast` and `blockingMemberKeepsItsSeatByAPresenceInTheNextBlock`.

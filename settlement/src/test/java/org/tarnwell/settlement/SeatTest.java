@@ -132,6 +132,20 @@ class SeatTest {
     assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
   }
 
+  /** Operator 6 is the only candidate, and a freeze of ledger 6 has found member 4 absent. */
+  @Test
+  void seatWithoutACandidateStaysWithTheMemberThatWasPresentLast() {
+    TestNetwork small = new TestNetwork(7, 5, 50, 1);
+    small.commitTransactions(small.createFreeze(6, 4, Verdict.BLAMELESS));
+    small.createBlocks(Removals.WAIT_BLOCKS);
+    assertThat(small.getOperator(4).absent()).isTrue();
+
+    small.commitTransactions(small.createFreeze(0, 3, Verdict.BLAMELESS));
+    small.createBlock();
+
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3, 5, 6);
+  }
+
   @Test
   void keepsTheSeatOfAMemberThatAFreezeLeftOut() {
     network.commitTransactions(network.createFreeze(0, 4, Verdict.BLAMELESS));

@@ -91,6 +91,19 @@ class SmallNetworkOutageTest {
     scenario.finishScenario();
   }
 
+  /** Members 1 and 3 lose their seats, and member 1 keeps its own for lack of a second candidate. */
+  @Test
+  void freezeReplacesADeadMemberAsSoonAsACandidateReturns() {
+    Scenario scenario = startScenario(10, 7, 0);
+    killNodes(scenario, 1, 9);
+    scenario.faults.pauseNode(3, 2.2);
+
+    assertCompletes(scenario, scenario.payLocally(), 3.8);
+
+    assertThat(scenario.listOutcomes()).hasSize(2);
+    scenario.finishScenario();
+  }
+
   /** No minority was missed on the chain, so all members get the activity timeout to return. */
   @Test
   void majorityThatReturnsInTurnCausesNoFreeze() {

@@ -133,16 +133,22 @@ public final class TakeoverCoordinator {
                 removal.member() == member && removal.requestedAt() < context.chain().getHeight());
   }
 
+  /** Returns whether a freeze would replace member in its first block. */
+  private boolean isReplacedByFreeze(int member) {
+    return hasUnansweredRemoval(member)
+        || context.chain().listOpenEpochs(log.getLedgerId()).getLast().findSeat(member) == null;
+  }
+
   /**
    * Without a write quorum of witnesses, a commit needs every member. The chain first asks the
-   * missing one for its presence. If that stays unanswered, a freeze replaces it in one block.
+   * missing one for its presence. A freeze follows as soon as it would replace that member.
    */
   public void accuseBlockingMembers(boolean isChainOnTime) {
     List<Integer> blockingMembers = witnessWriter.listBlockingMembers();
     if (!blockingMembers.isEmpty()) {
       accuseParticipant(
           rules.getRecord().operator(),
-          isChainOnTime && blockingMembers.stream().anyMatch(this::hasUnansweredRemoval)
+          isChainOnTime && blockingMembers.stream().anyMatch(this::isReplacedByFreeze)
               ? Accusation.Kind.STALL
               : Accusation.Kind.MISSING_VOTES);
     }
