@@ -133,13 +133,13 @@ None has a test.
 
 ## Seeds that fail on f3e1b253
 
-Both were suspected of coming from [the early removals](dead-minority-outage.md), and neither does. Each cause was checked with one patched replay. Neither seed has a test of its own.
+Both were suspected of coming from [the early removals](dead-minority-outage.md), and neither does. Each cause was checked with one patched replay.
 
 | seed | check | cause | patched replay |
 | --- | --- | --- | --- |
-| 71000157 | `FreezesEnd` on ledger 2 | Four disks are lost. Ledger 2's selection awaits the inbound heads of ledger 1, of whose 5 members only one kept its state. Ledger 1's declaration needs `--force`, which the simulated administrator does not give, so it never selects. The model stops waiting for ledger 1, but not for its peer. It is the wait of [a ledger without a copy](bugs/ledger-without-a-copy-stalls-peers.md), although here a copy exists | With ledger 1's declaration forced, the seed passes |
+| 71000157 | `FreezesEnd` on ledger 2 | Four disks are lost. Ledger 2's selection awaits the inbound heads of ledger 1, of whose 5 members only one kept its state. Ledger 1's declaration needs `--force`, which the simulated administrator does not give, so it never selects. The model stops waiting for ledger 1, but not for its peer. It is the wait of [a ledger without a copy](bugs/ledger-without-a-copy-stalls-peers.md), although here a copy exists | With ledger 1's declaration forced, the seed passes. It now has [a test](bugs/ledger-without-a-copy-stalls-peers.md#seeds-71000157-and-73000931) |
 | 71002352 | `LoadIsNoFault`: missing votes on ledger 7 | A yield on the overloaded ledger 0 drops an update, and [the reload, since removed, blocks two nodes](bugs/j33-reload-blocks-node.md) that are members of other ledgers | With those accusations suppressed, it fails 3 s later with a stall accusation |
 
 A wrong guess for the second: counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
 
-Two of 1,500 new seeds fail on `20a08227`: 73000931 (`FreezesEnd`), which is untraced and resembles 71000157, and 73001448, which is [fixed](bugs/long-backlog-accuses-slow-member.md).
+Two of 1,500 new seeds fail on `20a08227`: 73000931 (`FreezesEnd`), which has the cause of 71000157, and 73001448, which is [fixed](bugs/long-backlog-accuses-slow-member.md).

@@ -17,3 +17,16 @@
 | `declare-base` falls back to the empty ledger | It voids the genesis balances, which the vault backs, and needs a rule for that money and for the peers' channels. It is the real fix, and changes the chain's rules |
 
 **Test.** `OfferedUpdatesTest.selectionEndsBesideAPeerLedgerWithoutAnyCopy`, marked as expected to fail.
+
+## Seeds 71000157 and 73000931
+
+Both failed `FreezesEnd` in the same way. Four of ledger 1's five members lose their disks, and its declaration could lose commits, so the simulated administrator leaves it frozen.
+A peer in a recovery holds an unproven update with messages to or from ledger 1, and awaits those four members. Here ledger 1 has a copy, and forcing its declaration ends both waits.
+
+The administrator had stopped one step before the end of the runbook, which is to repeat the peer's declaration with `--without`. It now takes that step, only for the faulty members of a ledger that it has left frozen.
+No deadline or invariant changed, and both seeds pass: `RandomSeedsTest.runbookEndsARecoveryBesideAPeerLedgerThatStaysFrozen`. The product is unchanged.
+
+| A rule that would end that wait by itself | Why not |
+| --- | --- |
+| No wait if the surviving members cover every commit, as in both seeds | Of 5 members, one survivor may have missed a commit, and the other may hide it. An abandoned update then becomes the base, and [the channel diverges](lowered-base-diverges-channel.md). The wait costs only time |
+| No wait if a majority is intact | Such a recovery starts because the witnesses cannot be read, so a lock may be hidden there too |

@@ -34,6 +34,10 @@ Longest wait in blocks of 10 s, in the simulator, 40 ms apart, over three phases
 | 10, 5 | The same, for a ledger that has all three | 4.3 to 5.2 | 4.2 to 4.7, of which 3.4 lack a majority |
 | 16, 5 | One dead, one paused for a block | 4.2 to 4.7 | 1.2 to 2.2 |
 
+On real processes, with that workload and 12 cores of their own, the longest wait was 17.9, 18.0 and 19.0 s before, and 10.0, 10.7 and 11.2 s after. The pause ends 9 s after the kills.
+All ten ledgers still freeze: each has a dead member, and two dead nodes leave no write quorum. Five of them froze twice in one run before, and one in a run after.
+With quorums of 5 and two operators with 7 seats, 6 ledgers freeze, and the wait fell from 12.2 to 10.6 s in one run each.
+
 ## Options that were not taken
 
 | Option | Why not |
@@ -41,11 +45,12 @@ Longest wait in blocks of 10 s, in the simulator, 40 ms apart, over three phases
 | Resume at once in an [unwitnessed epoch](../unwitnessed-epochs.md), and rotate later | Saves up to a block, but one more dead member in the next 5 blocks would need an administrator |
 | A vote threshold of naming reports | One liar, or a member that returns from a pause, would prevent it |
 | Accuse a stall as soon as a write is overdue | With 2 s blocks it would freeze ledgers that a witness's pause of 6 s does not freeze today |
+| Without the choice of the substitute, and the freeze for a pending epoch | On real processes the wait stayed at 19 s. The simulator's quorums of 5 had enough candidates, and showed none of that |
 | The first two changes alone | A freeze that preceded any overdue write resumed with the dead member, and the next epoch waited 3 blocks for its first commit: 5.9 blocks against 4.2 |
 | Move tolerance from reads to writes | A dead minority beside one more dead node would wait for an administrator |
 
 **Cost.** A coalition with more witnesses than a write tolerates, or two members beside an honest one that reaches too few witnesses, can have a restarting member's seat redrawn without giving up their own. That member must be unable to prove its presence for a whole block; it had three.
-A ledger that freezes twice, as in the fourth option, gets a new quorum, as after any second contested stall.
+A ledger that freezes twice, as in the fifth option, gets a new quorum, as after any second contested stall.
 
 **The lead about 12 operators** with 7 members did not repeat: a write tolerates two dead nodes there, and in a run on real processes only the 5 ledgers with both dead members froze. With uneven seats or mixed quorum sizes the tolerance can differ. The manual now gives it by size.
 

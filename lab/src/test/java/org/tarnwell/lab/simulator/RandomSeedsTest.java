@@ -54,6 +54,13 @@ class RandomSeedsTest {
     assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
   }
 
+  /** A selection awaits the members of a peer ledger whose own declaration could lose commits. */
+  @ParameterizedTest
+  @ValueSource(longs = {71_000_157, 73_000_931})
+  void runbookEndsARecoveryBesideAPeerLedgerThatStaysFrozen(long seed) {
+    assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
+  }
+
   /** In seed 1647, a lottery winner exits at each start. */
   @Test
   void regressionSeedKeepsEveryPromise() {

@@ -91,7 +91,9 @@ class SmallNetworkOutageTest {
     scenario.finishScenario();
   }
 
-  /** Members 1 and 3 lose their seats, and member 1 keeps its own for lack of a second candidate. */
+  /**
+   * Members 1 and 3 lose their seats, and member 1 keeps its own for lack of a second candidate.
+   */
   @Test
   void freezeReplacesADeadMemberAsSoonAsACandidateReturns() {
     Scenario scenario = startScenario(10, 7, 0);

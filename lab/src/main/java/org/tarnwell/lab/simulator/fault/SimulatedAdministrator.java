@@ -40,6 +40,7 @@ public final class SimulatedAdministrator implements SimulationObserver {
   private final BooleanSupplier networkHealthy;
   private final Set<Seat> seatsWithLostState = new HashSet<>();
   private final Set<Seat> witnessesWithLostState = new HashSet<>();
+  private final Set<EpochRecord> abandonedEpochs = new HashSet<>();
   private final Map<DiskLoss, Long> firstNoticeHeights = new HashMap<>();
 
   public SimulatedAdministrator(World world, FaultModel model, BooleanSupplier networkHealthy) {
@@ -134,8 +135,15 @@ public final class SimulatedAdministrator implements SimulationObserver {
     BaseSearch status = chain.getState().beginBaseSearch(epoch.ledger(), List.of());
     chain.runSearch(status);
     // Only a dishonest node may be given up, so that the deadlines catch an honest one's silence.
+    // The exception is the runbook's last step, for a peer ledger that cannot be recovered.
     List<Integer> withholders =
-        IntStream.range(0, world.getNodes().size()).filter(model::isByzantine).boxed().toList();
+        IntStream.range(0, world.getNodes().size())
+            .filter(
+                node ->
+                    model.isByzantine(node)
+                        || (status.listAwaitedNodes().contains(node) && hasAbandonedSeat(node)))
+            .boxed()
+            .toList();
     boolean needsForce =
         status.hasFork() || !Collections.disjoint(status.listAwaitedNodes(), withholders);
     boolean isDeclared =
@@ -154,7 +162,18 @@ public final class SimulatedAdministrator implements SimulationObserver {
                             needsForce ? withholders : List.of())));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
+      abandonedEpochs.add(epoch);
     }
+  }
+
+  /** Returns whether node has lost its state of a ledger that this administrator leaves frozen. */
+  private boolean hasAbandonedSeat(int node) {
+    return abandonedEpochs.stream()
+        .anyMatch(
+            epoch ->
+                epoch.equals(world.getChain().getCurrentEpoch(epoch.ledger()))
+                    && epoch.findSeat(node) != null
+                    && isFaulty(node, epoch));
   }
 
   /** Gives up withholders, and the silent nodes that the preview lists. */
