@@ -9,7 +9,7 @@
 **Cause.** Users had two names for one key. K reached D only in three commands, which computed it themselves. D is a hash, and reaches nothing.
 
 **Fix.** K is the only name. Both SDKs derive its aliases wherever they sign or look up an id, so the commands' own resolution, `resolveId` and its timer are gone. Splits, grants, holds and releases follow the same rule.
-`gateway request-id` prints K. D appears only as the id of an outcome that is saved under it, and in a refund's memo. A D that someone hashes by hand is still an id of its own; no release has printed or documented one.
+`gateway request-id` prints K, and so does the advice to repeat a command under a grant, which named the id in its scope. D appears only as the id of an outcome that is saved under it, and in a refund's memo. A D that someone hashes by hand is still an id of its own; no release has printed or documented one.
 
 | rejected option | reason |
 | --- | --- |
@@ -21,5 +21,6 @@ One key went through 14 ordered or concurrent pairs of the gateway, that of 0.4.
 On a real cluster, 10 of those 28 were paid twice before the fix, and none after it.
 
 **Cost.** Such an id adds two ids to the poll that it needed anyway, and a precondition to its request. Version 7 ids are unchanged.
+With 1,000 concurrent payments under version 4 ids, one Java wallet completed 11,947, 13,055 and 12,650 a second before, and 11,274, 11,378, 11,169 and 10,234 after, in alternating runs on 12 cores.
 
 **Tests.** `GatewayIdTest`, `GatewayTest.clientIdOfAUuidKeyIsThatKey`, `GatewayIT.commandLineAndGatewayApplyAKeyOnce` and `repeats.test.ts`.

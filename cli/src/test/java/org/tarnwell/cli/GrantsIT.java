@@ -103,7 +103,13 @@ class GrantsIT {
       assertRejected(
           cluster.runWallet("pay", payer, "--to", shopAddress, "--amount", 4001),
           "insufficient_funds");
-      cluster.runWallet("pay", mandate, "--to", shopAddress, "--amount", 300).requireSuccess();
+      UUID chargeId = UUID.randomUUID();
+      assertThat(
+              cluster
+                  .runWallet("pay", mandate, "--to", shopAddress, "--amount", 300, "--id", chargeId)
+                  .requireSuccess()
+                  .toString())
+          .contains("Its id is " + chargeId);
       checkRefusals(hold, holdId);
       checkReads(client, KeyFiles.readKeyFile(hold));
       checkProofs(client);

@@ -78,10 +78,15 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints a request's status, and returns the exit code that stands for it. */
   protected final int printRequestResult(RequestResult result) {
+    return printRequestResult(result, result.id());
+  }
+
+  /** As above, for a request under a grant: its derived id lacks the aliases of repeatId. */
+  protected final int printRequestResult(RequestResult result, UUID repeatId) {
     return printReport(
         RequestReport.createReport(result),
         "the request may still apply (%s). Sending it again with --id %s never applies it twice."
-            .formatted(result.detail(), result.id()));
+            .formatted(result.detail(), repeatId));
   }
 
   /** As {@link #printRequestResult}, for a command that derives its id from its arguments. */

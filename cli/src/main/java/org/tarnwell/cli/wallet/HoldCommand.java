@@ -118,20 +118,20 @@ final class HoldCommand {
           () -> {
             var _ = new Action.Transfer(grantee.getPayer(), amount.getAmount(), 0, fullMemo);
           });
-      UUID captureId = grantee.deriveId(id.getId());
-      receipt.checkPath(debit -> grantee.listEquivalentIds(id.getId()).contains(debit.id()));
+      UUID captureId = id.getId();
+      receipt.checkPath(debit -> grantee.listEquivalentIds(captureId).contains(debit.id()));
       return reportTimeoutAsUnknown(
           captureId,
           () -> {
-            Address payee = findPayee(grantee, id.getId());
+            Address payee = findPayee(grantee, captureId);
             RequestResult result =
                 waitForRequest(
                     captureId,
                     feeLimit
                         .applyLimit(grantee)
-                        .captureHold(id.getId(), payee, amount.getAmount(), fullMemo, isFinal));
+                        .captureHold(captureId, payee, amount.getAmount(), fullMemo, isFinal));
             receipt.saveReceiptOrWarn(result, this::printDiagnostic);
-            return printRequestResult(result);
+            return printRequestResult(result, captureId);
           });
     }
 
@@ -163,8 +163,9 @@ final class HoldCommand {
 
     @Override
     int runCommand(Grantee grantee) {
-      UUID releaseId = grantee.deriveId(id.getId());
-      return printRequestResult(waitForRequest(releaseId, grantee.releaseGrant(id.getId())));
+      UUID releaseId = id.getId();
+      return printRequestResult(
+          waitForRequest(releaseId, grantee.releaseGrant(releaseId)), releaseId);
     }
   }
 }

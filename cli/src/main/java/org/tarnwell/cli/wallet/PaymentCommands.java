@@ -110,8 +110,8 @@ final class PaymentCommands {
         throw createUsageError(
             "a grant's key supports neither --request nor --dry-run. See what is left with: tarnwell wallet grant list");
       }
-      UUID paymentId = grantee.deriveId(id.getId());
-      receipt.checkPath(debit -> grantee.listEquivalentIds(id.getId()).contains(debit.id()));
+      UUID paymentId = id.getId();
+      receipt.checkPath(debit -> grantee.listEquivalentIds(paymentId).contains(debit.id()));
       Payment payment = getPayment();
       printDiagnostic(
           "Paying %d to %s from %s. Its id is %s."
@@ -120,9 +120,9 @@ final class PaymentCommands {
           waitForRequest(
               paymentId,
               grantee.sendPayment(
-                  id.getId(), payment.recipient(), payment.amount(), payment.memo()));
+                  paymentId, payment.recipient(), payment.amount(), payment.memo()));
       receipt.saveReceiptOrWarn(result, this::printDiagnostic);
-      return printRequestResult(result);
+      return printRequestResult(result, paymentId);
     }
 
     @Override
