@@ -40,4 +40,14 @@ A slice hashes the state after each update, so that no step is long. A starting 
 
 ## Cost
 
-Not yet measured.
+`benchmarks/measure one-ledger` on 32 cores, alternating `d57c3a2d` and that commit with the undo log. The host was busy, and the rate follows the time that the cores waited for it.
+No cost shows beside that noise, which would hide a few percent.
+
+| pair | transfers/s before | wait in core-seconds | transfers/s after | wait in core-seconds |
+| --- | --- | --- | --- | --- |
+| 1 | 86,418 | 1 | 90,473 | 7 |
+| 2 | 66,689 | 149 | 67,358 | 231 |
+| 3 | 88,623 | 88 | 63,914 | 225 |
+| 4 | 74,472 | 95 | 73,184 | 139 |
+
+Slices free the other ledgers, but do not shorten the replica's absence. With a simulated cost for the deferred restore, `SlowReplicaTest`'s operator with a low heap is accused, with slices or without.

@@ -20,6 +20,18 @@ A limit that only the leader applies needs no change of the format, so the end o
 that is half full of messages, which a limit on links would prevent. So a flood from many ledgers could then get an honest operator accused, unless members add up the work of several updates. That was not built.
 Feeds for only a wallet's first four view keys would bound the cost, but a follower would silently miss wallets.
 
+## A failed attempt
+
+The commit window divides an update's execution time by its results, and each feed's segment is one, so feeds hardly lower the window. Leaving the segments out of that count gained nothing.
+Four nodes and the client shared 12 quiet cores, with 32 splits of 256 rows in flight to 1,900 wallets with 16 view keys each, for 15 s. No leader changed.
+
+| two runs each | rows/s | longest wait of another payment on that ledger | on another ledger |
+| --- | --- | --- | --- |
+| unchanged | 5,091 and 4,587 | 1.1 and 1.2 s | 0.7 s |
+| without segments | 4,390 and 4,357 | 1.1 s | 0.6 s |
+
+Probably the longest wait is that of the flood's first updates, which no measurement of earlier ones can limit.
+
 ## Test
 
 `FeedsTest.viewKeysDoNotMultiplyTheWorkOfAFullUpdate` of the `ledger` module is marked as expected to fail.
