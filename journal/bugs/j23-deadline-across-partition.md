@@ -6,7 +6,7 @@
 
 The [black-box checker](../promise-check.md) found it on 20 machines, with seed 418207733: 26 transfers stayed open for 4 to 8 blocks, between ledgers that both committed
 on different sides of a partition. All ended in the block of the heal. The promise was then narrowed, and the invariant `Atomicity` stops its deadline during every network fault.
-The same narrowing for full updates is [J25](j25-backlog-beyond-capacity.md).
+An overload had the same narrowing until the fix of [J25](j25-backlog-beyond-capacity.md).
 
 ## Why it is not fixed
 

@@ -6,6 +6,7 @@
 
 The protocol's [limits](../../docs/protocol.md#limits) named it. A dishonest leader answers `OVERLOADED` to its wallets, or keeps asking a source to pause. Only escalated requests then pass, and one debit a second per source.
 In the script, 600 transfers complete within 3 blocks without the pause. With it, a third is still open. The leader serves every escalation, so it keeps the lead.
+An SDK ends the payments that it cannot escalate at [their deadline](j25-backlog-beyond-capacity.md), unpaid.
 
 ## Why it is not fixed
 

@@ -33,6 +33,10 @@ export class CallDispatcher {
     return pollMembers(specification, this.#getRouter(specification.ledger), signal);
   }
 
+  getPollRefusalTimeMs(ledger: number): number {
+    return this.#getRouter(ledger).pollRefusedAtMs;
+  }
+
   waitForRoute(ledger: number, signal: AbortSignal): Promise<ChainFact_Route> {
     return this.#getRouter(ledger).waitForRoute(signal);
   }

@@ -23,6 +23,8 @@ import type { RequestSender, Submission } from "./request-sender.js";
 import { SlotReader } from "./slot-reader.js";
 import { checkContent, isPosting, type Posting } from "./verification.js";
 
+const SLOT = { isNewId: false, isSlotId: true };
+
 export interface CheckoutContext extends Pick<Submission, "onSigned"> {
   address: string;
   outcomes: RefundLookups & Pick<OutcomeReader, "confirmAttempt" | "isRequestPayment">;
@@ -86,7 +88,7 @@ export async function sendRequestPayment(
       }
       if (freeAttempt === undefined) break;
       const id = getAttemptId(request.id, freeAttempt);
-      const submission = { id, action, isNewId: false, onSigned, onUnused: transfer.checkFee };
+      const submission = { ...SLOT, id, action, onSigned, onUnused: transfer.checkFee };
       const result = await sender.submitOnce(submission, signal);
       if (!result.isRepeat) return await outcomes.confirmAttempt(request.id, result, signal);
     } catch (cause) {
@@ -159,7 +161,7 @@ export async function sendRefund(
     try {
       const id = await slots.selectFreeId(signal);
       if (id === undefined) continue;
-      const submission = { id, action, isNewId: false, epoch, onSigned, onUnused: checkFee };
+      const submission = { ...SLOT, id, action, epoch, onSigned, onUnused: checkFee };
       const result = await sender.submitOnce(submission, signal);
       if (result.status === "unknown") return { ...result, id: NIL };
       // After a cancellation, another slot may hold this refund.

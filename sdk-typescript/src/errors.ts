@@ -170,6 +170,18 @@ export class ProblemError extends Error {
   }
 }
 
+/** A payment for which the ledgers had no capacity in time. Nothing that this call signed can apply. */
+export class OverloadedError extends ProblemError {
+  override name = "OverloadedError";
+
+  constructor() {
+    super(
+      "overloaded",
+      "the ledgers had no capacity for the payment before its deadline; this attempt has paid nothing and never will. To pay, repeat it with the same id",
+    );
+  }
+}
+
 /** A call without a verified answer before its timeout. `cause` is the last failure. */
 export class TimeoutError extends Error {
   override name = "TimeoutError";

@@ -23,6 +23,7 @@ export {
   InsufficientFundsError,
   InvalidRowError,
   OpenPeriodError,
+  OverloadedError,
   PassphraseError,
   ProblemError,
   SimilarRowError,

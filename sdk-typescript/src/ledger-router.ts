@@ -12,6 +12,8 @@ const MAX_ESCALATED_CALLS = 64;
 
 /** The participants of one ledger that may be contacted, and the state that its calls share. */
 export class LedgerRouter {
+  /** When a majority of the members last refused a poll as overloaded. */
+  pollRefusedAtMs = Number.NEGATIVE_INFINITY;
   readonly tracker = new LeaderTracker();
   readonly deferredTransfers = new DeferredTransfers();
   /** By operator id, for the current and the pending epoch. */

@@ -49,6 +49,7 @@ export async function pollMembers(
   const { networkId, blockIntervalMs } = chain.network;
   const cancelFunctionsByMember = new Map<number, () => void>();
   const unauthorizedMembers = new MemberTally();
+  const overloadedMembers = new MemberTally();
   const stopPolling = new AbortController();
   const removeAbortCallback = addAbortCallback(signal, () => stopPolling.abort(signal.reason));
   let lastFailure: unknown;
@@ -72,6 +73,8 @@ export async function pollMembers(
     } catch (error) {
       lastFailure = error;
       specification.onFailure?.(error);
+      if (hasProblemCode(error, "overloaded") && overloadedMembers.addMember(seat.operator, epoch))
+        router.pollRefusedAtMs = performance.now();
       if (hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
       if (
         hasProblemCode(error, "unauthorized") &&

@@ -22,6 +22,15 @@ const IMMEDIATE_RETRY_COUNT = 2;
 
 export type AnswerOf<Kind extends Answer["kind"]> = Extract<Answer, { kind: Kind }>;
 
+/** Follows the calls for the successive signatures of one payment. */
+export interface CallObserver {
+  /** Returns when the first of them started, which times the escalation of each. */
+  recordStart(): number;
+  recordEscalation(memberCount: number): void;
+  /** `member` is present for an escalated attempt. */
+  recordFailure(error: unknown, member?: number): void;
+}
+
 export interface CallSpecification<Kind extends Answer["kind"]> {
   ledger: number;
   call: Call;
@@ -31,6 +40,7 @@ export interface CallSpecification<Kind extends Answer["kind"]> {
   /** The problems that end the call once a majority of the current members answers with one. */
   finalCodes?: ProblemCode[];
   onFailure?(error: unknown): void;
+  observer?: CallObserver;
 }
 
 async function verifyAnswer<Kind extends Answer["kind"]>(
@@ -75,7 +85,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
   readonly result: Promise<AnswerOf<Kind>>;
   #resolve!: (answer: AnswerOf<Kind>) => void;
   #reject!: (error: unknown) => void;
-  readonly #startedAtMs = performance.now();
+  readonly #startedAtMs: number;
   /** The cancel functions of the open attempts, by participant. */
   readonly #directAttempts = new Map<number, () => void>();
   readonly #escalatedAttempts = new Map<number, () => void>();
@@ -101,6 +111,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
       this.#resolve = resolve;
       this.#reject = reject;
     });
+    this.#startedAtMs = specification.observer?.recordStart() ?? performance.now();
     const { blockIntervalMs } = router.chain.network;
     this.#escalationDelayMs = Math.max(
       blockIntervalMs / 5,
@@ -165,6 +176,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     if (!this.#isEscalated) return;
     for (const { members, state } of listOpenEpochs(route)) {
       if ((kind === "read" || kind === "get_feed_head") && state === "frozen") continue;
+      this.specification.observer?.recordEscalation(members.length);
       for (const { operator } of members) {
         const isDue = nowMs >= (this.#escalationRetryAtMs.get(operator) ?? 0);
         if (isDue && !this.#escalatedAttempts.has(operator)) this.#startAttempt(operator, true);
@@ -191,6 +203,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
         if (escalate) this.#recordEscalationFailure(participant, error);
         else this.#recordDirectFailure(participant, error);
         if (credential && hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
+        specification.observer?.recordFailure(error, escalate ? participant : undefined);
         specification.onFailure?.(error);
         this.#advanceCall();
       }

@@ -1,7 +1,7 @@
 // Applies each id at most once (docs/client.md, "Paying").
 import { v4 } from "uuid";
 import { parseAddress } from "./address.js";
-import { ConflictError, hasProblemCode } from "./errors.js";
+import { ConflictError, hasProblemCode, OverloadedError } from "./errors.js";
 import { listAliases } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
@@ -12,6 +12,7 @@ import {
   type RequestResult,
   resolveOutcome,
 } from "./outcome-reader.js";
+import { PaymentDeadline } from "./payment-deadline.js";
 import { computePaidRequestId } from "./payment-request.js";
 import { RequestSigner } from "./request-signer.js";
 import type {
@@ -32,6 +33,8 @@ const EXPIRY_BLOCKS = 30n;
 export const MAX_EXPIRY_BLOCKS = 60n;
 /** A frozen ledger answers no submission, so a repeat's outcome is also looked up after this time. */
 const LOOKUP_DELAY_MS = 500;
+/** Ends the submission of an early signature that its payment's deadline lets a later one replace. */
+const SIGNATURE_EXPIRED = new Error("the signature may have expired");
 
 function listRecipients(action: Action): string[] {
   if (action.kind === "multi_transfer") return action.rows.map((row) => row.recipient);
@@ -54,6 +57,8 @@ export interface Submission {
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
+  /** Whether the id is one of a sequence, which an overload should not use up. */
+  isSlotId?: boolean;
   /** Whether a transfer under a grant also ends it. */
   isFinal?: boolean;
   /** The last epoch that may execute the request. A later one cancels its id. */
@@ -92,26 +97,29 @@ export class RequestSender {
     this.#canCancel = key.role !== "recovery";
   }
 
-  /**
-   * Returns the id's saved outcome, or else a new signature for it. An earlier signature that is
-   * saved after this check is still remembered when the new one expires, so only one can apply.
-   * With allowsNonce, the request may have a nonce instead of that check, and its id may be used.
-   */
+  /** Returns the id's saved outcome, or else a new signature for it. */
   async signIfUnused(
     submission: Submission,
     signal: AbortSignal,
-    allowsNonce = false,
   ): Promise<SignedRequest | Answer_Outcome> {
-    const {
-      id,
-      action,
-      isNewId,
-      isFinal,
-      epoch = 0,
-      mayStayUnsent,
-      onSigned,
-      onUnused,
-    } = submission;
+    const request = await this.#createIfUnused(submission, signal);
+    if ("proof" in request) return request;
+    return submission.mayStayUnsent || submission.onSigned
+      ? this.#signer.signAlone(request)
+      : this.#signer.signRequest(request);
+  }
+
+  /**
+   * Returns the id's saved outcome, or else a request with its latest expiry. An earlier signature that is
+   * saved after this check is still remembered when the new one expires, so only one can apply.
+   * With allowsNonce, the request may have a nonce instead of that check, and its id may be used.
+   */
+  async #createIfUnused(
+    submission: Submission,
+    signal: AbortSignal,
+    allowsNonce = false,
+  ): Promise<Request | Answer_Outcome> {
+    const { id, action, isNewId, isFinal, epoch = 0, mayStayUnsent, onUnused } = submission;
     const { aliases = listAliases(id) } = submission;
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
@@ -127,7 +135,7 @@ export class RequestSender {
     const isAdmitted = ledgerHeight >= expiry - MAX_EXPIRY_BLOCKS;
     // After a failed check, the lookup decides between its error and a repeat.
     if (allowsNonce && isAdmitted && (await isSuccessful(onUnused?.())))
-      return this.#signer.signRequest({ ...fields, expiry, nonce: v4() });
+      return { ...fields, expiry, nonce: v4() };
     if (!isAdmitted && !isOfflineSignature) {
       const waitForLedger = (signal: AbortSignal) =>
         lagDetector.waitForAdmittedExpiry(this.#ledger, estimateExpiry, signal);
@@ -152,9 +160,7 @@ export class RequestSender {
         );
     if (outcome) return outcome;
     if (onUnused) await onUnused();
-    return mayStayUnsent || onSigned
-      ? this.#signer.signAlone(request)
-      : this.#signer.signRequest(request);
+    return request;
   }
 
   #createContent(id: string, action: Action, isFinal = false): Omit<Request, "expiry"> {
@@ -173,7 +179,7 @@ export class RequestSender {
     return (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;
   }
 
-  /** Throws only if nothing was sent under the id by this call, or on a conflict. */
+  /** Throws only if nothing that this call has sent can apply, or on a conflict. */
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
     const { id, action, isNewId, onSigned } = submission;
     // The members refuse the repeat of an id. onSigned must get no request for a used one.
@@ -185,18 +191,89 @@ export class RequestSender {
       id[14] === "7" &&
       listAliases(id).length === 0 &&
       action.kind !== "withdraw";
-    let signedOrSaved: SignedRequest | Answer_Outcome;
+    const isPayment = listRecipients(action).length > 0;
+    const deadline = new PaymentDeadline(this.client.network.blockIntervalMs);
+    let request: Request | Answer_Outcome;
     try {
-      signedOrSaved = await this.signIfUnused(submission, signal, allowsNonce);
+      const createRequest = (signal: AbortSignal) =>
+        this.#createIfUnused(submission, signal, allowsNonce);
+      const getRefusalTimeMs = () => this.client.dispatcher.getPollRefusalTimeMs(this.#ledger);
+      request = await (isPayment && !isNewId && !allowsNonce
+        ? deadline.limitLookup(createRequest, getRefusalTimeMs, signal)
+        : createRequest(signal));
     } catch (cause) {
       // An earlier call may have sent the id.
       if (!isNewId && signal.aborted) return { id, status: "unknown", cause };
       throw cause;
     }
-    if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
-    await onSigned?.(signedOrSaved);
-    const { nonce } = signedOrSaved.request;
-    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes, nonce);
+    if ("proof" in request) return this.resumeRequest({ id, action }, request, signal);
+    const latest = onSigned && (await this.#signer.signAlone(request));
+    if (latest) await onSigned(latest);
+    const ledgerHeight = this.client.lagDetector.getLedgerHeight(this.#ledger);
+    // Several signatures are safe only once the ledger admits the latest one.
+    if (isPayment && ledgerHeight >= request.expiry - MAX_EXPIRY_BLOCKS)
+      return this.#sendPayment(request, submission, deadline, signal);
+    const signed = latest ?? (await this.#signer.signRequest(request));
+    return this.#sendUntilFinal(signed, signal, submission.endingCodes, request.nonce);
+  }
+
+  /** Sends signatures that expire before request does, until one decides the payment. */
+  async #sendPayment(
+    request: Request,
+    submission: Submission,
+    deadline: PaymentDeadline,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    const { endingCodes = [] } = submission;
+    try {
+      for (let expiry = -1n; ; ) {
+        const { clock } = this.client.chain;
+        const height = clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger);
+        expiry = deadline.chooseExpiry(height, expiry + 1n, request.expiry);
+        const signed = await this.#signer.signRequest({ ...request, expiry });
+        if (expiry === request.expiry)
+          return await this.#sendUntilFinal(signed, signal, endingCodes, request.nonce, deadline);
+        try {
+          const outcome = await this.#submitUntilExpired(
+            signed,
+            signal,
+            endingCodes,
+            deadline,
+            true,
+          );
+          return outcome
+            ? await this.#finishRequest(request, outcome, signal, request.nonce)
+            : await this.#failOverloaded(request, submission, deadline, signal);
+        } catch (cause) {
+          if (cause !== SIGNATURE_EXPIRED) throw cause;
+        }
+      }
+    } catch (cause) {
+      if (cause instanceof ConflictError || cause instanceof OverloadedError) throw cause;
+      const latest = await this.#signer.signAlone(request);
+      return { id: request.id, status: "unknown", request: latest, cause };
+    }
+  }
+
+  /** Ends a payment whose signatures have all expired under overload. */
+  async #failOverloaded(
+    request: Request,
+    { isNewId, isSlotId, onSigned }: Submission,
+    deadline: PaymentDeadline,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    if (isNewId && !onSigned) return { id: request.id, status: "expired" };
+    if (isSlotId && !onSigned) throw new OverloadedError();
+    // A cancellation costs its ledger as much as a payment. Only onSigned's signature needs one.
+    const timeoutMs = onSigned ? Number.POSITIVE_INFINITY : deadline.cancellationTimeoutMs;
+    const outcome = await runWithTimeout(timeoutMs, signal, (cancellationSignal) =>
+      this.#cancelRequest(request, cancellationSignal).catch((cause) => {
+        throw cancellationSignal.aborted && !signal.aborted ? new OverloadedError() : cause;
+      }),
+    );
+    const result = await this.#finishRequest(request, outcome, signal);
+    if (isSlotId && result.status === "expired") throw new OverloadedError();
+    return result;
   }
 
   /**
@@ -256,40 +333,44 @@ export class RequestSender {
     return { ...(await this.outcomes.confirmAttempt(requestId, result, signal)), id };
   }
 
-  /**
-   * After the first byte is sent, a timeout or an abort leaves the result open and is no error.
-   * An outcome without ownNonce, if that is given, is a repeat.
-   */
+  /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
   async #sendUntilFinal(
     signed: SignedRequest,
     signal: AbortSignal,
     endingCodes: ProblemCode[] = [],
     ownNonce?: string,
+    deadline?: PaymentDeadline,
   ): Promise<RequestResult> {
-    const { id, action } = signed.request;
+    const { request } = signed;
+    const { id, action } = request;
     try {
-      let outcome = await this.#submitUntilExpired(signed, signal, endingCodes);
-      if (outcome && ownNonce && !hasRequestNonce(outcome.proof, ownNonce))
-        return await this.resumeRequest(signed.request, outcome, signal);
-      if (!outcome && (!this.#canCancel || action.kind === "open"))
-        return { id, status: "expired" };
-      if (!outcome) await this.#refuseUsedRows(action, signal);
-      // A saved cancellation makes expired final, also for a repeat from another machine.
-      const aliases = signed.request.precondition?.unusedIds;
-      outcome ??= await this.commitAction(
-        id,
-        { kind: "cancel" },
-        [],
-        signal,
-        undefined,
-        0,
-        aliases,
-      );
-      return await this.#completeRequest(signed.request, outcome, signal);
+      const outcome = await this.#submitUntilExpired(signed, signal, endingCodes, deadline);
+      if (outcome) return await this.#finishRequest(request, outcome, signal, ownNonce);
+      if (!this.#canCancel || action.kind === "open") return { id, status: "expired" };
+      return await this.#finishRequest(request, await this.#cancelRequest(request, signal), signal);
     } catch (cause) {
       if (cause instanceof ConflictError) throw cause;
       return { id, status: "unknown", request: signed, cause };
     }
+  }
+
+  /** An outcome without ownNonce, if that is given, is a repeat. */
+  #finishRequest(
+    request: Request,
+    outcome: Answer_Outcome,
+    signal: AbortSignal,
+    ownNonce?: string,
+  ): Promise<RequestResult> {
+    return ownNonce && !hasRequestNonce(outcome.proof, ownNonce)
+      ? this.resumeRequest(request, outcome, signal)
+      : this.#completeRequest(request, outcome, signal);
+  }
+
+  /** A saved cancellation makes expired final, also for a repeat from another machine. */
+  async #cancelRequest(request: Request, signal: AbortSignal): Promise<Answer_Outcome> {
+    await this.#refuseUsedRows(request.action, signal);
+    const aliases = request.precondition?.unusedIds;
+    return this.commitAction(request.id, { kind: "cancel" }, [], signal, undefined, 0, aliases);
   }
 
   /** A repair repeats rows without their request's outcome, which has then not merely expired. */
@@ -307,18 +388,24 @@ export class RequestSender {
   /**
    * Returns undefined once the members prove that the request expired without effect, or refuse
    * the former key that signed it. The caller then commits another request under its id.
+   * With isEarly, throws SIGNATURE_EXPIRED instead of starting that proof before deadline is missed.
    */
   async #submitUntilExpired(
     signed: SignedRequest,
     parent: AbortSignal,
     endingCodes: ProblemCode[],
+    deadline?: PaymentDeadline,
+    isEarly = false,
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry, action, nonce } = signed.request;
     const { chain, dispatcher, lagDetector } = this.client;
     const isCounterparty = (ledger: number) =>
       listRecipients(action).some((recipient) => parseAddress(recipient).ledger === ledger);
-    const waitForExpiry = (signal: AbortSignal) =>
-      this.outcomes.findOutcome(id, { minChainHeight: expiry + 1n, isCounterparty }, signal);
+    const needsRenewal = () => isEarly && !deadline?.isMissed();
+    const waitForExpiry = async (signal: AbortSignal) => {
+      if (needsRenewal()) throw SIGNATURE_EXPIRED;
+      return this.outcomes.findOutcome(id, { minChainHeight: expiry + 1n, isCounterparty }, signal);
+    };
     await dispatcher.waitForRoute(this.#ledger, parent);
     if (lagDetector.getLedgerHeight(this.#ledger) > expiry) return waitForExpiry(parent);
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
@@ -334,7 +421,7 @@ export class RequestSender {
         }
         let isCheckStarted = false;
         const startExpiryCheck = () => {
-          if (!isCheckStarted) waitForExpiry(signal).then(resolve, reject);
+          if (!isCheckStarted || needsRenewal()) waitForExpiry(signal).then(resolve, reject);
           isCheckStarted = true;
         };
         const onFailure = (error: unknown) => {
@@ -351,7 +438,10 @@ export class RequestSender {
           else startExpiryCheck();
         };
         dispatcher
-          .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)
+          .sendUntilVerified(
+            { ...specification, finalCodes: ["unauthorized"], onFailure, observer: deadline },
+            signal,
+          )
           .then(resolve, (error) =>
             hasProblemCode(error, "unauthorized") ? handleUnauthorized() : reject(error),
           );

@@ -1,6 +1,7 @@
 // Translates the SDK's errors for people who are not programmers.
 import {
   ExcessiveRefundError,
+  OverloadedError,
   PassphraseError,
   ProblemError,
   TimeoutError,
@@ -29,6 +30,8 @@ export function describeError(error: unknown): string {
     (error instanceof TypeError && /fetch|load/i.test(error.message))
   )
     return "The network did not answer. The ledger, the chain or your connection may be down. Try again.";
+  if (error instanceof OverloadedError)
+    return "The network is too busy, so nothing was paid. Try again.";
   if (error instanceof UnexpectedRecoveryKeyError)
     return "The key was not replaced, because the wallet's recovery key could undo that. Confirm its file under Recovery key. If you do not have it, move your money to a new wallet now.";
   if (error instanceof ExcessiveRefundError)

@@ -3,6 +3,7 @@
 import {
   ConflictError,
   formatJson,
+  OverloadedError,
   parseJson,
   type RequestResult,
   type SendOptions,
@@ -137,7 +138,7 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
       ? "It was already made with another amount or memo."
       : describeError(cause);
     if (!signed) setLocalAttempt(key, { ...attempt, failure });
-    else if (isConflict) saveOutcome(attempt, { failure });
+    else if (isConflict || cause instanceof OverloadedError) saveOutcome(attempt, { failure });
     else recordResult(attempt, { id: signed.request.id, status: "unknown", cause });
   }
 
@@ -154,8 +155,14 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
     setLocalAttempt(attempt.key, attempt);
     // Not when an attempt finishes, which could remove its own result before the user has seen it.
     removeFinishedAttempts(storage, wallet.address, MAX_FINISHED_ATTEMPTS - 1);
-    // Stored first: after a reload the same bytes are sent, so the payment applies once.
+    // Once signed, the call has no timeout, because only it can end the payment under overload.
+    const signing = new AbortController();
+    let signingTimer: ReturnType<typeof setTimeout> | undefined;
+    const abortSigning = () => signing.abort(signal.reason);
+    signal.addEventListener("abort", abortSigning);
+    // Stored first: after a reload the same id is sent, so the payment applies once.
     const onSigned = (signed: SignedRequest) => {
+      clearTimeout(signingTimer);
       const key = formatRecordKey(signed);
       storage.requireKeyFile(keyFile);
       sentIds.add(key);
@@ -171,12 +178,20 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
       await wallet.getBalance({ timeoutMs: ACCESS_CHECK_TIMEOUT_MS, signal }).catch((error) => {
         if (!(error instanceof TimeoutError)) throw error;
       });
-      const result = await sendPayment({ timeoutMs: SIGNING_TIMEOUT_MS, signal, onSigned });
+      signingTimer = setTimeout(
+        () => signing.abort(new TimeoutError(`no signature within ${SIGNING_TIMEOUT_MS} ms`)),
+        SIGNING_TIMEOUT_MS,
+      );
+      const timeoutMs = Number.POSITIVE_INFINITY;
+      const result = await sendPayment({ timeoutMs, signal: signing.signal, onSigned });
       if (result.status !== "unknown") recordResult(attempt, result);
       else if (attempt.signed) await finishAttempt(attempt, attempt.signed);
       else recordError(attempt, result.cause);
     } catch (error) {
       recordError(attempt, error);
+    } finally {
+      clearTimeout(signingTimer);
+      signal.removeEventListener("abort", abortSigning);
     }
   };
 

@@ -26,6 +26,11 @@ interface AnswerHandler<T> {
     return null;
   }
 
+  /** Returns the deadline of the submitted payment, which observes the call's attempts. */
+  default @Nullable PaymentDeadline findPaymentDeadline() {
+    return null;
+  }
+
   enum Disposition {
     RETRY,
     FAIL,

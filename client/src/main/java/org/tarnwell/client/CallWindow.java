@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class CallWindow {
   // Guarded by this.
   private final Queue<Waiter> waiters =
       new PriorityQueue<>((first, second) -> Long.signum(first.startNs - second.startNs));
-  private final Queue<Consumer<Permit>> unsignedWaiters = new ArrayDeque<>();
+  private final Queue<UnsignedWaiter> unsignedWaiters = new ArrayDeque<>();
   private double limit = MAX_LIMIT;
 
   /** Doubles with each window of answers without a refusal, until the limit itself doubles. */
@@ -55,6 +56,8 @@ final class CallWindow {
 
   private record Waiter(long startNs, Consumer<Permit> receiver) {}
 
+  private record UnsignedWaiter(BooleanSupplier isAbandoned, Consumer<Permit> receiver) {}
+
   private record Grant(Consumer<Permit> receiver, Permit permit) {}
 
   /** executor must not run a task on the calling thread. */
@@ -78,10 +81,10 @@ final class CallWindow {
 
   /**
    * Queues receiver for a permit behind all signed calls. A request that waits here unsigned cannot
-   * expire, and so costs no proof of its absence.
+   * expire, and so costs no proof of its absence. An abandoned one gets no permit.
    */
-  synchronized void queueUnsigned(Consumer<Permit> receiver) {
-    unsignedWaiters.add(receiver);
+  synchronized void queueUnsigned(BooleanSupplier isAbandoned, Consumer<Permit> receiver) {
+    unsignedWaiters.add(new UnsignedWaiter(isAbandoned, receiver));
     scheduleGrants();
   }
 
@@ -130,10 +133,14 @@ final class CallWindow {
     List<Grant> grants = new ArrayList<>();
     synchronized (this) {
       while (grants.size() < GRANTS_PER_TASK && countGrantablePermits() > 0) {
-        grants.add(
-            new Grant(
-                waiters.isEmpty() ? unsignedWaiters.remove() : waiters.remove().receiver,
-                createPermit()));
+        if (!waiters.isEmpty()) {
+          grants.add(new Grant(waiters.remove().receiver, createPermit()));
+          continue;
+        }
+        UnsignedWaiter oldest = unsignedWaiters.remove();
+        if (!oldest.isAbandoned.getAsBoolean()) {
+          grants.add(new Grant(oldest.receiver, createPermit()));
+        }
       }
       scheduleGrants();
     }

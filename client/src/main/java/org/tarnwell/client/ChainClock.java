@@ -27,6 +27,9 @@ final class ChainClock {
 
   private volatile @Nullable Observation newestFact;
 
+  /** The first observation of the newest fact's height. Its block began no later than that. */
+  private volatile @Nullable Observation blockStart;
+
   private record Observation(long height, long timeNs, long wallTimeMillis) {}
 
   ChainClock(Timing timing, InstantSource wallClock) {
@@ -39,6 +42,10 @@ final class ChainClock {
     Observation now = createObservation(height);
     if (isNewInformation(newestFact, now, now)) {
       newestFact = now;
+    }
+    Observation start = blockStart;
+    if (start == null || height > start.height) {
+      blockStart = now;
     }
   }
 
@@ -95,6 +102,19 @@ final class ChainClock {
     }
     long ageBlocks = countAgeBlocks(observation, now);
     return observation.height + (ageBlocks <= MAX_FRESH_BLOCKS ? ageBlocks : 0);
+  }
+
+  /** Returns a height that a running chain has reached by timeNs, or the present one if higher. */
+  long predictHeight(int ledger, long timeNs) {
+    long height = estimateHeightForExpiry(ledger);
+    long blockCount = Math.ceilDiv(Math.max(0, timeNs - System.nanoTime()), blockNs);
+    Observation start = blockStart;
+    return start == null
+        ? height + blockCount
+        : Math.clamp(
+            start.height + Math.floorDiv(timeNs - start.timeNs, blockNs),
+            height,
+            height + blockCount);
   }
 
   /** Another thread may have made observation after now. */

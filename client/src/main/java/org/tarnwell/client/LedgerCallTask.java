@@ -14,6 +14,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Action;
 
 /**
  * Resends one call until an answer verifies or the deadline passes: to the presumed leader, and
@@ -36,7 +37,8 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private final Call call;
   private final CredentialSource credentials;
   private final AnswerHandler<T> handler;
-  private final long startNs = System.nanoTime();
+  private final @Nullable PaymentDeadline payment;
+  private final long startNs;
   private final long overdueNs;
   private final long deadlineNs;
   private final CompletableFuture<T> result;
@@ -44,7 +46,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   // Guarded by this.
   private final List<Target> outstanding = new ArrayList<>(2);
   private Map<Node, ProblemCode> finalCodesByMember = Map.of();
-  private long nextDirectAttemptNs = startNs;
+  private long nextDirectAttemptNs;
   private long nextEscalationNs;
   private int failureCount;
   private int immediateRetryCount;
@@ -87,6 +89,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     this.call = call;
     this.credentials = credentials;
     this.handler = handler;
+    this.payment = handler.findPaymentDeadline();
+    this.startNs =
+        payment == null ? System.nanoTime() : payment.recordSubmission(System.nanoTime());
+    this.nextDirectAttemptNs = startNs;
     this.deadlineNs = deadlineNs;
     this.result = caller.getScheduler().createFuture();
     this.overdueNs =
@@ -96,16 +102,16 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   CompletableFuture<T> startCall() {
     result.whenComplete((_, _) -> releaseResources());
-    long routeWaitNs =
-        directory.findRoute(startNs) == null ? 0 : directory.computeRouteWaitNs(startNs);
+    long nowNs = System.nanoTime();
+    long routeWaitNs = directory.findRoute(nowNs) == null ? 0 : directory.computeRouteWaitNs(nowNs);
     if (routeWaitNs > 0) {
       synchronized (this) {
-        nextDirectAttemptNs = startNs + routeWaitNs;
+        nextDirectAttemptNs = nowNs + routeWaitNs;
         nextEscalationNs += routeWaitNs;
       }
       directory.refreshRoute().whenComplete((_, _) -> onEpochChange());
     }
-    advanceCall(startNs);
+    advanceCall(nowNs);
     return result;
   }
 
@@ -231,6 +237,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     if (nowNs - nextEscalationNs >= 0) {
       isEscalated = true;
       markRetrying();
+      if (payment != null) {
+        payment.recordEscalation(route.getCurrentEpoch().getThresholds().majority(), nowNs);
+      }
       nextEscalationNs =
           nowNs + Timing.addJitter(Math.max(timing.blockNs(), timing.getPollIntervalNs()));
       // A frozen quorum saves nothing, but its members still hold the results saved before.
@@ -316,8 +325,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       if (!target.isEscalation && needsUpdate()) {
         long latencyNs = Math.min(System.nanoTime() - sendNs, timing.blockNs());
         leaders.recordProgress(target.node, latencyNs);
-        if (call instanceof Call.Submit) {
+        if (call instanceof Call.Submit submit) {
           directory.getQueueingDelay().addLatency(latencyNs);
+          directory.getWindows().getHistory(getAction(submit)).recordAnswer(System.nanoTime());
         }
         releasePermit(Feedback.ANSWERED);
       }
@@ -363,7 +373,26 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
         || call.findNonce() != null;
   }
 
+  private static Action getAction(Call.Submit submit) {
+    return submit.request().request().action();
+  }
+
+  private void recordSubmissionProblem(Call.Submit submit, Target target, Answer.Problem problem) {
+    long nowNs = System.nanoTime();
+    if (!target.isEscalation && problem.showsFullCapacity()) {
+      directory.getWindows().getHistory(getAction(submit)).recordRefusal(nowNs);
+    }
+    if (payment != null && target.isEscalation) {
+      payment.recordMemberProblem(target.node.id(), problem);
+    } else if (payment != null && problem.code() != ProblemCode.EXPIRED) {
+      payment.recordLeaderProblem(problem, nowNs);
+    }
+  }
+
   private void onProblem(Target target, Answer.Problem problem) {
+    if (call instanceof Call.Submit submit) {
+      recordSubmissionProblem(submit, target, problem);
+    }
     AnswerHandler.Disposition disposition = handler.classifyProblem(problem);
     boolean needsConfirmation = disposition == AnswerHandler.Disposition.FAIL_IF_CONFIRMED;
     ProblemCode code = problem.code();

@@ -75,7 +75,7 @@ final class LedgerDirectory {
     this.leaderTracker =
         new LeaderTracker(
             (task, delayNs) -> scheduler.scheduleTask(delayNs, task), System::nanoTime);
-    this.windows = new LedgerWindows(task -> scheduler.scheduleTask(0, task));
+    this.windows = new LedgerWindows(task -> scheduler.scheduleTask(0, task), timing);
     this.lastQueryEndNs = System.nanoTime() - timing.getPollIntervalNs();
   }
 

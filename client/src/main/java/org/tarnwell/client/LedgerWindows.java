@@ -4,9 +4,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
@@ -14,29 +17,60 @@ import org.tarnwell.protocol.wallet.Action;
 /** The windows of one ledger, which keep one backlog from delaying other calls. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class LedgerWindows {
+  /** As many as the calls of one batch. */
+  private static final int MAX_CANCELLATIONS = Limits.MAX_BATCH_CALLS;
+
   private final Executor executor;
-  private final CallWindow submissions;
+  private final SubmissionQueue submissions;
   private final CallWindow reads;
 
   /** Transfers to a ledger that has been unavailable wait apart from the other submissions. */
-  private final Map<Integer, CallWindow> byDestination = new ConcurrentHashMap<>();
+  private final Map<Integer, SubmissionQueue> byDestination = new ConcurrentHashMap<>();
+
+  private final Semaphore cancellationPermits = new Semaphore(MAX_CANCELLATIONS);
+
+  private volatile long lastPollRefusalNs = System.nanoTime() - Long.MAX_VALUE / 4;
+
+  private record SubmissionQueue(CallWindow window, ServiceHistory history) {}
 
   /** executor must not run a task on the calling thread. */
-  LedgerWindows(Executor executor) {
+  LedgerWindows(Executor executor, Timing timing) {
     this.executor = executor;
-    submissions = new CallWindow(executor);
+    submissions =
+        new SubmissionQueue(
+            new CallWindow(executor),
+            new ServiceHistory(timing.getMinOutageNs(), System.nanoTime()));
     reads = new CallWindow(executor);
   }
 
   /** Returns the window of call, or null if it creates no work for the quorum. */
   @Nullable CallWindow findWindow(Call call) {
     return switch (call) {
-      case Call.Submit submit -> getWindow(submit.request().request().action());
+      case Call.Submit submit -> getQueue(submit.request().request().action()).window;
       default -> call.findNonce() == null ? null : reads;
     };
   }
 
-  private CallWindow getWindow(Action action) {
+  /** Returns the permits to cancel a payment that has missed its deadline. */
+  Semaphore getCancellationPermits() {
+    return cancellationPermits;
+  }
+
+  /** Notes that a majority of the members has refused a poll as overloaded. */
+  void recordPollRefusal(long nowNs) {
+    lastPollRefusalNs = nowNs;
+  }
+
+  boolean hasPollRefusalSince(long timeNs) {
+    return lastPollRefusalNs - timeNs >= 0;
+  }
+
+  /** Returns the history of the window in which action waits. */
+  ServiceHistory getHistory(Action action) {
+    return getQueue(action).history;
+  }
+
+  private SubmissionQueue getQueue(Action action) {
     return action instanceof Action.Transfer transfer && !byDestination.isEmpty()
         ? byDestination.getOrDefault(transfer.recipient().ledger(), submissions)
         : submissions;
@@ -46,18 +80,24 @@ final class LedgerWindows {
   void separateDestination(Call call) {
     if (call instanceof Call.Submit submit
         && submit.request().request().action() instanceof Action.Transfer transfer) {
-      byDestination.computeIfAbsent(transfer.recipient().ledger(), _ -> new CallWindow(executor));
+      byDestination.computeIfAbsent(
+          transfer.recipient().ledger(),
+          _ -> new SubmissionQueue(new CallWindow(executor), submissions.history.createCopy()));
     }
   }
 
   /**
-   * Runs signer once a submission of action need not wait, or fails with TIMEOUT at deadlineNs.
-   * Requests that were signed then would precede the unsigned ones, and expire in the queue.
+   * Runs signer once a submission of action need not wait. Fails with TIMEOUT at deadlineNs, and
+   * with {@link OverloadedException} at the signing deadline of payment. Requests that were signed
+   * then would precede the unsigned ones, and expire in the queue.
    */
   <T> CompletableFuture<T> signWhenAdmitted(
-      Scheduler scheduler, Action action, long deadlineNs, Supplier<CompletableFuture<T>> signer) {
-    CallWindow window = getWindow(action);
-    if (!window.isFull()) {
+      Scheduler scheduler,
+      Action action,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs,
+      Supplier<CompletableFuture<T>> signer) {
+    if (!getQueue(action).window.isFull()) {
       return signer.get();
     }
     CompletableFuture<T> signed = scheduler.createFuture();
@@ -65,20 +105,11 @@ final class LedgerWindows {
     // Completing signed submits the request, which then precedes all unsigned ones.
     CompletableFuture<T> submitted =
         Scheduler.forwardResult(start.thenCompose(_ -> signer.get()), signed);
-    CoarseTimers.Timer timer =
-        scheduler
-            .getCoarseTimers()
-            .scheduleAt(
-                deadlineNs,
-                () ->
-                    start.completeExceptionally(
-                        new ClientException(
-                            ProblemCode.TIMEOUT,
-                            "timed out behind earlier requests to an overloaded or unavailable ledger; nothing was signed or sent")));
+    watchDeadlines(scheduler, payment, deadlineNs, start);
     queueUnsigned(
         action,
+        start::isDone,
         permit -> {
-          timer.cancelTimer();
           start.complete(true);
           submitted.whenComplete(
               (_, _) -> permit.window().releasePermit(permit, CallWindow.Feedback.NONE));
@@ -86,19 +117,48 @@ final class LedgerWindows {
     return signed;
   }
 
+  /** Fails start at the earlier deadline. An outage moves that of payment. */
+  private static void watchDeadlines(
+      Scheduler scheduler,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs,
+      CompletableFuture<?> start) {
+    long nowNs = System.nanoTime();
+    long signingDeadlineNs = payment == null ? deadlineNs : payment.getSigningDeadlineNs(nowNs);
+    if (nowNs - deadlineNs >= 0) {
+      start.completeExceptionally(
+          new ClientException(
+              ProblemCode.TIMEOUT,
+              "timed out behind earlier requests to an overloaded or unavailable ledger; nothing was signed or sent"));
+    } else if (nowNs - signingDeadlineNs >= 0) {
+      start.completeExceptionally(OverloadedException.FAILURE);
+    } else {
+      CoarseTimers.Timer timer =
+          scheduler
+              .getCoarseTimers()
+              .scheduleAt(
+                  Math.min(deadlineNs, signingDeadlineNs),
+                  () -> watchDeadlines(scheduler, payment, deadlineNs, start));
+      start.whenComplete((_, _) -> timer.cancelTimer());
+    }
+  }
+
   /**
    * The destination of action may get its own window during the wait. Its whole backlog would then
    * be signed at once, and expire in that window.
    */
-  void queueUnsigned(Action action, Consumer<CallWindow.Permit> receiver) {
-    getWindow(action)
+  void queueUnsigned(
+      Action action, BooleanSupplier isAbandoned, Consumer<CallWindow.Permit> receiver) {
+    getQueue(action)
+        .window
         .queueUnsigned(
+            isAbandoned,
             permit -> {
-              if (permit.window() == getWindow(action)) {
+              if (permit.window() == getQueue(action).window) {
                 receiver.accept(permit);
               } else {
                 permit.window().releasePermit(permit, CallWindow.Feedback.NONE);
-                queueUnsigned(action, receiver);
+                queueUnsigned(action, isAbandoned, receiver);
               }
             });
   }

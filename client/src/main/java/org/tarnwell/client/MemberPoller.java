@@ -122,6 +122,7 @@ final class MemberPoller {
     // Guarded by this.
     private int answerCount;
     private int unauthorizedCount;
+    private int overloadedCount;
     private boolean isTooLarge;
     private String lastFailure = "no majority of the members has answered";
 
@@ -179,6 +180,10 @@ final class MemberPoller {
           lastFailure = member.url() + ": " + failure;
         }
         unauthorizedCount += code == ProblemCode.UNAUTHORIZED ? 1 : 0;
+        if (code == ProblemCode.OVERLOADED
+            && ++overloadedCount == epoch.getThresholds().majority()) {
+          caller.getDirectory(epoch.ledger()).getWindows().recordPollRefusal(System.nanoTime());
+        }
         isTooLarge |= code == ProblemCode.TOO_LARGE && call instanceof Call.GetAbsence;
         isComplete = ++answerCount == epoch.members().size();
       }

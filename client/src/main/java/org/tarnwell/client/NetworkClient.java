@@ -42,6 +42,7 @@ import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -727,6 +728,14 @@ public final class NetworkClient implements AutoCloseable {
 
   LedgerWindows getWindows(int ledger) {
     return caller.getDirectory(ledger).getWindows();
+  }
+
+  /** Starts the deadline of action. Returns null unless that is a payment. */
+  @Nullable PaymentDeadline startPaymentDeadline(int ledger, Action action) {
+    return action instanceof Action.Transfer || action instanceof Action.MultiTransfer
+        ? new PaymentDeadline(
+            clock, getTiming(), getWindows(ledger), ledger, action, System.nanoTime())
+        : null;
   }
 
   QueueingDelay getQueueingDelay(int ledger) {

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.RequestTracker.SignatureExpiredException;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -37,6 +40,7 @@ final class RequestSender {
   private static final int MAX_WORK_BITS = 24;
 
   private final NetworkClient client;
+  private final Signer key;
   private final RequestTracker tracker;
   private final WalletReader wallet;
   private final PublicKey publicKey;
@@ -59,6 +63,7 @@ final class RequestSender {
       @Nullable PendingRequests pending,
       @Nullable GrantUse grant) {
     this.grant = grant;
+    this.key = signer;
     this.client = client;
     this.tracker = client.getRequestTracker();
     this.wallet = wallet;
@@ -76,6 +81,7 @@ final class RequestSender {
   /** Copies original, to sign every request with precondition. */
   RequestSender(RequestSender original, @Nullable Precondition precondition) {
     this.grant = original.grant;
+    this.key = original.key;
     this.client = original.client;
     this.tracker = original.tracker;
     this.wallet = original.wallet;
@@ -94,15 +100,41 @@ final class RequestSender {
   /** Sends action under an id that was never signed before. */
   CompletableFuture<RequestResult> sendNew(
       UUID id, Action action, boolean failsIfRationed, long deadlineNs) {
-    return signNewId(id, action, deadlineNs)
+    PaymentDeadline payment = startDeadline(action);
+    return signWhenAdmitted(
+            action,
+            payment,
+            deadlineNs,
+            () ->
+                chooseRequest(id, action, deadlineNs)
+                    .thenCompose(request -> signEarly(request, payment)))
         .thenCompose(
             signed ->
-                tracker
-                    .sendRequest(wallet, signed, failsIfRationed, deadlineNs)
-                    .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs))
+                sendUntilFinal(
+                        signed,
+                        payment,
+                        deadlineNs,
+                        next ->
+                            tracker.sendRequest(wallet, next, failsIfRationed, payment, deadlineNs))
                     .thenCompose(
                         result -> tracker.confirmTerms(signed.request(), result, deadlineNs)))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /** As {@link #sendNew}. Nobody else knows id, so an overload is final without a cancellation. */
+  CompletableFuture<RequestResult> sendUnderPrivateId(UUID id, Action action, long deadlineNs) {
+    return sendNew(id, action, false, deadlineNs)
+        .exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof OverloadedException
+                    ? CompletableFuture.completedFuture(
+                        new RequestResult(
+                            id,
+                            Status.EXPIRED,
+                            null,
+                            null,
+                            "the ledgers had no capacity for the payment before its deadline"))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**
@@ -303,26 +335,67 @@ final class RequestSender {
 
   private CompletableFuture<RequestResult> sendUnreserved(UUID id, Action action, long deadlineNs) {
     PendingRequests store = pending;
+    PaymentDeadline payment = startDeadline(action);
     CompletableFuture<RequestResult> result =
         store == null
-            ? sendIfAbsent(id, action, deadlineNs)
+            ? sendIfAbsent(id, action, payment, deadlineNs)
             : client.runBlocking(
                 () -> {
                   try {
-                    return sendStored(
-                        store, storedSendCount.getAndIncrement() == 0, id, action, deadlineNs);
+                    boolean isAlone = storedSendCount.getAndIncrement() == 0;
+                    return sendStored(store, isAlone, id, action, payment, deadlineNs);
                   } finally {
                     storedSendCount.decrementAndGet();
                   }
                 });
     return result
+        .exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof OverloadedException
+                    ? cancelOverloaded(createRequest(id, 0, action), failure, deadlineNs)
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(sent -> tracker.confirmTerms(createRequest(id, 0, action), sent, deadlineNs))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
-  /** As {@link #sendOnce}, without storing the request. */
+  /**
+   * Uses up the id of a payment that has missed its deadline, and otherwise fails with overload. A
+   * cancellation costs its ledger as much as a payment, so it is bounded in time and in number.
+   */
+  private CompletableFuture<RequestResult> cancelOverloaded(
+      Request request, Throwable overload, long deadlineNs) {
+    Semaphore permits = client.getWindows(wallet.address().ledger()).getCancellationPermits();
+    if (!permits.tryAcquire()) {
+      return CompletableFuture.failedFuture(overload);
+    }
+    long endNs =
+        Math.min(deadlineNs, System.nanoTime() + client.getTiming().getOverloadPeriodNs() / 4);
+    // An earlier call may have paid, or a repair may still repeat its payment.
+    return tracker
+        .findOutcomeAtExpiry(wallet, request, endNs)
+        .thenCompose(
+            outcome ->
+                outcome.isPresent()
+                    ? tracker.finishRequest(wallet, request, outcome.get(), deadlineNs)
+                    : cancelIfExpired(request, RequestTracker.createExpired(request), endNs))
+        .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure))
+        .whenComplete((_, _) -> permits.release())
+        .thenCompose(
+            result ->
+                result.outcome() == null
+                    ? CompletableFuture.failedFuture(overload)
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  /** As {@link #sendOnce}, but stores no request, and an overload leaves id unused. */
   CompletableFuture<RequestResult> sendIfAbsent(UUID id, Action action, long deadlineNs) {
-    return signIfAbsent(id, action, deadlineNs, signed -> sendSigned(signed, deadlineNs))
+    return sendIfAbsent(id, action, startDeadline(action), deadlineNs);
+  }
+
+  private CompletableFuture<RequestResult> sendIfAbsent(
+      UUID id, Action action, @Nullable PaymentDeadline payment, long deadlineNs) {
+    return runIfAbsent(
+            id, action, payment, deadlineNs, request -> signAndSend(request, payment, deadlineNs))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
@@ -358,26 +431,41 @@ final class RequestSender {
    *     rest of a payment, so concurrent requests are stored only if they end without an outcome.
    */
   private RequestResult sendStored(
-      PendingRequests store, boolean isAlone, UUID id, Action action, long deadlineNs)
+      PendingRequests store,
+      boolean isAlone,
+      UUID id,
+      Action action,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs)
       throws InterruptedException {
     SignedRequest signed = findOwnRequest(store, id);
     if (signed == null) {
       return Scheduler.awaitResult(
-          signIfAbsent(
+          runIfAbsent(
               id,
               action,
+              payment,
               deadlineNs,
               created ->
-                  client.runBlocking(() -> storeAndSend(store, isAlone, created, deadlineNs))));
+                  client.runBlocking(
+                      () -> storeAndSend(store, isAlone, created, payment, deadlineNs))));
     }
     Request request = createRequest(id, 0, action);
     if (hasSameContent(request, signed)) {
       return awaitStored(
           store,
           id,
-          tracker
-              .sendIfAbsent(wallet, signed, deadlineNs)
-              .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs)));
+          // The proposal renews the chain height, from which the early expiry follows.
+          client
+              .proposeExpiry(wallet.address().ledger(), deadlineNs)
+              .thenCompose(
+                  _ ->
+                      tracker.runIfAbsent(
+                          wallet,
+                          signed.request(),
+                          payment,
+                          deadlineNs,
+                          () -> signAndSend(signed.request(), payment, deadlineNs))));
     }
     // The stored request may be the mistaken repeat, and this one the original.
     Answer.Outcome outcome =
@@ -387,17 +475,25 @@ final class RequestSender {
     return Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome, deadlineNs));
   }
 
+  /**
+   * The stored request has the latest expiry. Its signature covers no other request, whose path
+   * would disclose it.
+   */
   private RequestResult storeAndSend(
-      PendingRequests store, boolean isAlone, SignedRequest signed, long deadlineNs)
+      PendingRequests store,
+      boolean isAlone,
+      Request request,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs)
       throws InterruptedException {
     if (isAlone) {
-      store.storeRequest(signed);
-      return awaitStored(store, signed.request().id(), sendSigned(signed, deadlineNs));
+      store.storeRequest(SignedRequest.signRequest(key, request));
+      return awaitStored(store, request.id(), signAndSend(request, payment, deadlineNs));
     }
-    RequestResult result = Scheduler.awaitResult(sendSigned(signed, deadlineNs));
+    RequestResult result = Scheduler.awaitResult(signAndSend(request, payment, deadlineNs));
     if (result.outcome() == null) {
       try {
-        store.storeRequest(signed);
+        store.storeRequest(SignedRequest.signRequest(key, request));
       } catch (UncheckedIOException _) {
         // The request is sent, so the caller needs its status. The file only proves an expiry.
       }
@@ -415,16 +511,75 @@ final class RequestSender {
         store.deleteRequest(id);
       }
       return result;
-    } catch (ConflictException exception) {
+    } catch (ConflictException | OverloadedException exception) {
       store.deleteRequest(id);
       throw exception;
     }
   }
 
-  private CompletableFuture<RequestResult> sendSigned(SignedRequest signed, long deadlineNs) {
-    return tracker
-        .sendOrFind(wallet, signed, deadlineNs)
-        .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs));
+  private @Nullable PaymentDeadline startDeadline(Action action) {
+    return client.startPaymentDeadline(wallet.address().ledger(), action);
+  }
+
+  /** Only a payment waits for its window unsigned, so a cancellation precedes the backlog. */
+  private CompletableFuture<RequestResult> signAndSend(
+      Request request, @Nullable PaymentDeadline payment, long deadlineNs) {
+    CompletableFuture<SignedRequest> first =
+        payment == null
+            ? signer.signRequest(request)
+            : signWhenAdmitted(
+                request.action(), payment, deadlineNs, () -> signEarly(request, payment));
+    return first
+        .thenCompose(
+            signed ->
+                sendUntilFinal(
+                    signed,
+                    payment,
+                    deadlineNs,
+                    next -> tracker.sendOrFind(wallet, next, payment, deadlineNs)))
+        .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
+  }
+
+  /**
+   * Signs request with the first expiry of payment, and lets no renewal exceed its own. Several
+   * signatures are safe only once the ledger admits the latest one.
+   */
+  private CompletableFuture<SignedRequest> signEarly(
+      Request request, @Nullable PaymentDeadline payment) {
+    int ledger = wallet.address().ledger();
+    return signer.signRequest(
+        payment == null || !client.getLagDetector().isExpiryAdmitted(ledger, request.expiry())
+            ? request
+            : request.withExpiry(payment.chooseFirstExpiry(request.expiry(), System.nanoTime())));
+  }
+
+  /** Fails with {@link OverloadedException} once an early signature has expired for good. */
+  private CompletableFuture<RequestResult> sendUntilFinal(
+      SignedRequest signed,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs,
+      Function<SignedRequest, CompletableFuture<RequestResult>> send) {
+    Request request = signed.request();
+    if (payment == null || !payment.isEarly(request.expiry())) {
+      return send.apply(signed).thenCompose(result -> cancelIfExpired(request, result, deadlineNs));
+    }
+    return send.apply(signed)
+        .thenApply(
+            result -> {
+              if (result.status() == Status.EXPIRED && result.outcome() == null) {
+                throw OverloadedException.FAILURE;
+              }
+              return result;
+            })
+        .exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof SignatureExpiredException
+                    ? signer
+                        .signRequest(
+                            request.withExpiry(
+                                payment.chooseNextExpiry(request.expiry(), System.nanoTime())))
+                        .thenCompose(next -> sendUntilFinal(next, payment, deadlineNs, send))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Uses up the id of an expired request, so that EXPIRED is also the answer to every repeat. */
@@ -433,48 +588,55 @@ final class RequestSender {
     if (result.status() != Status.EXPIRED || result.outcome() != null) {
       return CompletableFuture.completedFuture(result);
     }
-    return signIfAbsent(
-            request.id(),
-            new Action.Cancel(),
-            deadlineNs,
-            cancel -> tracker.sendOrFind(wallet, cancel, deadlineNs))
-        .thenCompose(
+    return sendIfAbsent(request.id(), new Action.Cancel(), deadlineNs)
+        .thenApply(
             cancelled -> {
               ResultProof outcome = cancelled.outcome();
               if (outcome != null) {
                 RequestTracker.requireSameContent(request, outcome);
               }
-              return cancelIfExpired(request, cancelled, deadlineNs);
+              return cancelled;
             })
         .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
   }
 
   /** Signs action without a lookup of id, perhaps with a shared signature. */
   CompletableFuture<SignedRequest> signNewId(UUID id, Action action, long deadlineNs) {
-    int ledger = wallet.address().ledger();
+    return signWhenAdmitted(
+        action,
+        startDeadline(action),
+        deadlineNs,
+        () -> chooseRequest(id, action, deadlineNs).thenCompose(signer::signRequest));
+  }
+
+  private CompletableFuture<SignedRequest> signWhenAdmitted(
+      Action action,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs,
+      Supplier<CompletableFuture<SignedRequest>> sign) {
     return client
-        .getWindows(ledger)
-        .signWhenAdmitted(
-            client.getScheduler(),
-            action,
-            deadlineNs,
-            () ->
-                client
-                    .chooseExpiry(ledger, deadlineNs)
-                    .thenCompose(expiry -> signer.signRequest(createRequest(id, expiry, action))));
+        .getWindows(wallet.address().ledger())
+        .signWhenAdmitted(client.getScheduler(), action, payment, deadlineNs, sign);
+  }
+
+  private CompletableFuture<Request> chooseRequest(UUID id, Action action, long deadlineNs) {
+    return client
+        .chooseExpiry(wallet.address().ledger(), deadlineNs)
+        .thenApply(expiry -> createRequest(id, expiry, action));
   }
 
   /**
-   * Follows the outcome of id, or signs action and passes it to send if id has none. The check
+   * Follows the outcome of id, or passes send a request for action if id has none. The check
    * precedes the signature, because requests that share a signature disclose each other. An id of
    * version 7 is signed unchecked, unless the ledger may be stalled: the members refuse its repeat,
    * and its submission returns the first outcome.
    */
-  private CompletableFuture<RequestResult> signIfAbsent(
+  private CompletableFuture<RequestResult> runIfAbsent(
       UUID id,
       Action action,
+      @Nullable PaymentDeadline payment,
       long deadlineNs,
-      Function<SignedRequest, CompletableFuture<RequestResult>> send) {
+      Function<Request, CompletableFuture<RequestResult>> send) {
     int ledger = wallet.address().ledger();
     return client
         .proposeExpiry(ledger, deadlineNs)
@@ -483,23 +645,24 @@ final class RequestSender {
                 (id.version() == 7
                             && id.variant() == 2
                             && client.getLagDetector().isExpiryAdmitted(ledger, expiry)
-                        ? signNewId(id, action, deadlineNs).thenCompose(send)
-                        : signAfterLookup(id, action, expiry, deadlineNs, send))
+                        ? send.apply(createRequest(id, expiry, action))
+                        : runAfterLookup(id, action, expiry, payment, deadlineNs, send))
                     .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure)));
   }
 
-  private CompletableFuture<RequestResult> signAfterLookup(
+  private CompletableFuture<RequestResult> runAfterLookup(
       UUID id,
       Action action,
       long proposedExpiry,
+      @Nullable PaymentDeadline payment,
       long deadlineNs,
-      Function<SignedRequest, CompletableFuture<RequestResult>> send) {
+      Function<Request, CompletableFuture<RequestResult>> send) {
     return confirmExpiry(id, proposedExpiry, deadlineNs)
         .thenCompose(
             expiry -> {
               Request request = createRequest(id, expiry, action);
               return tracker.runIfAbsent(
-                  wallet, request, deadlineNs, () -> signer.signRequest(request).thenCompose(send));
+                  wallet, request, payment, deadlineNs, () -> send.apply(request));
             });
   }
 

@@ -51,6 +51,13 @@ final class RequestTracker {
   private final Verifier verifier;
   private final Scheduler scheduler;
 
+  /** A payment's early signature may have expired, and its deadline allows a later one. */
+  static final class SignatureExpiredException extends RuntimeException {
+    SignatureExpiredException() {
+      super(null, null, false, false);
+    }
+  }
+
   RequestTracker(LedgerCaller caller, HistoryReader history, Verifier verifier) {
     this.caller = caller;
     this.history = history;
@@ -70,11 +77,21 @@ final class RequestTracker {
    */
   CompletableFuture<RequestResult> sendRequest(
       WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
+    return sendRequest(wallet, signed, failsIfRationed, null, deadlineNs);
+  }
+
+  /** As above, but fails with {@link SignatureExpiredException} for a new signature. */
+  CompletableFuture<RequestResult> sendRequest(
+      WalletReader wallet,
+      SignedRequest signed,
+      boolean failsIfRationed,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs) {
     Set<ProblemCode> finalCodes = failsIfRationed ? Set.of(ProblemCode.RATIONED) : Set.of();
     return finishSubmission(
         wallet,
         signed.request(),
-        submitRequest(wallet, signed, finalCodes, deadlineNs),
+        submitRequest(wallet, signed, finalCodes, payment, deadlineNs),
         deadlineNs);
   }
 
@@ -83,9 +100,12 @@ final class RequestTracker {
    * members still serve that outcome, so a lookup starts if the answer is late.
    */
   CompletableFuture<RequestResult> sendOrFind(
-      WalletReader wallet, SignedRequest signed, long deadlineNs) {
+      WalletReader wallet,
+      SignedRequest signed,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs) {
     CompletableFuture<Optional<Answer.Outcome>> outcome =
-        submitRequest(wallet, signed, Set.of(), deadlineNs);
+        submitRequest(wallet, signed, Set.of(), payment, deadlineNs);
     Runnable startLookup =
         () -> {
           CompletableFuture<Optional<Answer.Outcome>> lookup =
@@ -119,7 +139,16 @@ final class RequestTracker {
    */
   CompletableFuture<Optional<Answer.Outcome>> submitRequest(
       WalletReader wallet, SignedRequest signed, Set<ProblemCode> finalCodes, long deadlineNs) {
-    Submission submission = new Submission(wallet, signed, finalCodes, deadlineNs);
+    return submitRequest(wallet, signed, finalCodes, null, deadlineNs);
+  }
+
+  private CompletableFuture<Optional<Answer.Outcome>> submitRequest(
+      WalletReader wallet,
+      SignedRequest signed,
+      Set<ProblemCode> finalCodes,
+      @Nullable PaymentDeadline payment,
+      long deadlineNs) {
+    Submission submission = new Submission(wallet, signed, finalCodes, payment, deadlineNs);
     CompletableFuture<Answer.Outcome> saved =
         caller.startCall(
             signed.request().wallet().ledger(),
@@ -129,6 +158,9 @@ final class RequestTracker {
             submission);
     Scheduler.forwardResult(saved.thenApply(Optional::of), submission.outcome);
     submission.outcome.whenComplete((_, _) -> Scheduler.abandonFuture(saved));
+    if (payment != null && payment.isEarly(signed.request().expiry())) {
+      submission.watchExpiry(payment.getLastBlockTimeNs());
+    }
     return submission.outcome;
   }
 
@@ -138,7 +170,11 @@ final class RequestTracker {
   CompletableFuture<RequestResult> sendIfAbsent(
       WalletReader wallet, SignedRequest signed, long deadlineNs) {
     return runIfAbsent(
-        wallet, signed.request(), deadlineNs, () -> sendRequest(wallet, signed, false, deadlineNs));
+        wallet,
+        signed.request(),
+        null,
+        deadlineNs,
+        () -> sendRequest(wallet, signed, false, deadlineNs));
   }
 
   /**
@@ -149,6 +185,7 @@ final class RequestTracker {
   CompletableFuture<RequestResult> runIfAbsent(
       WalletReader wallet,
       Request request,
+      @Nullable PaymentDeadline payment,
       long deadlineNs,
       Supplier<CompletableFuture<RequestResult>> send) {
     long minChainHeight = request.expiry() - Limits.MAX_EXPIRY_BLOCKS;
@@ -156,7 +193,12 @@ final class RequestTracker {
     for (UUID id : listEquivalentIds(request)) {
       lookups.put(id, wallet.outcomes().findOutcome(id, minChainHeight, deadlineNs));
     }
-    return selectOutcome(List.copyOf(lookups.keySet()), lookups::get)
+    CompletableFuture<Optional<Answer.Outcome>> found =
+        selectOutcome(List.copyOf(lookups.keySet()), lookups::get);
+    if (payment != null) {
+      payment.limitLookup(scheduler.getCoarseTimers(), found);
+    }
+    return found
         .whenComplete((_, _) -> lookups.values().forEach(Scheduler::abandonFuture))
         .thenCompose(
             outcome ->
@@ -213,7 +255,7 @@ final class RequestTracker {
    * Returns the outcome of request's id, or nothing once request has expired without any effect.
    * Fails as {@link #findOutcomeByRows}.
    */
-  private CompletableFuture<Optional<Answer.Outcome>> findOutcomeAtExpiry(
+  CompletableFuture<Optional<Answer.Outcome>> findOutcomeAtExpiry(
       WalletReader wallet, Request request, long deadlineNs) {
     AbsenceBound bound = AbsenceBound.createForExpiry(request);
     CompletableFuture<Optional<Answer.Outcome>> own =
@@ -666,14 +708,14 @@ final class RequestTracker {
     if (ClientException.hasCode(cause, ProblemCode.TIMEOUT)) {
       return new RequestResult(id, Status.UNKNOWN, outcome, null, "" + cause.getMessage());
     }
-    throw new CompletionException(cause);
+    throw failure instanceof CompletionException wrapped ? wrapped : new CompletionException(cause);
   }
 
   static RequestResult createAbsent(UUID id) {
     return RequestResult.createUnknown(id, "the ledger has no entry for the id");
   }
 
-  private static RequestResult createExpired(Request request) {
+  static RequestResult createExpired(Request request) {
     return new RequestResult(
         request.id(),
         Status.EXPIRED,
@@ -687,6 +729,7 @@ final class RequestTracker {
     private final WalletReader wallet;
     private final SignedRequest signed;
     private final Set<ProblemCode> finalCodes;
+    private final @Nullable PaymentDeadline payment;
     private final long deadlineNs;
     private final AtomicBoolean isCheckingExpiry = new AtomicBoolean();
     private final AtomicBoolean isCheckingRows = new AtomicBoolean();
@@ -697,7 +740,12 @@ final class RequestTracker {
     private final CompletableFuture<Optional<Answer.Outcome>> outcome = new CompletableFuture<>();
 
     Submission(
-        WalletReader wallet, SignedRequest signed, Set<ProblemCode> finalCodes, long deadlineNs) {
+        WalletReader wallet,
+        SignedRequest signed,
+        Set<ProblemCode> finalCodes,
+        @Nullable PaymentDeadline payment,
+        long deadlineNs) {
+      this.payment = payment;
       this.wallet = wallet;
       this.signed = signed;
       this.finalCodes = finalCodes;
@@ -708,6 +756,11 @@ final class RequestTracker {
     @Override
     public @Nullable DelegatedRequest findDelegatedRequest() {
       return delegated;
+    }
+
+    @Override
+    public @Nullable PaymentDeadline findPaymentDeadline() {
+      return payment;
     }
 
     @Override
@@ -726,11 +779,8 @@ final class RequestTracker {
         delegated = null; // The ledger may lack format 5, or the delegation may have expired.
       }
       Request request = signed.request();
-      boolean mayBeExpired =
-          code == ProblemCode.EXPIRED
-              || caller.getClock().getVerifiedHeight(wallet.address().ledger()) > request.expiry();
-      if (mayBeExpired && isCheckingExpiry.compareAndSet(false, true)) {
-        watchCheck(findOutcomeAtExpiry(wallet, request, deadlineNs), outcome::complete);
+      if (code == ProblemCode.EXPIRED || isPastExpiry()) {
+        handleExpiry();
       }
       if (code == ProblemCode.CONFLICT
           && !request.listRows().isEmpty()
@@ -743,6 +793,35 @@ final class RequestTracker {
             });
       }
       return code == ProblemCode.UNAUTHORIZED ? Disposition.FAIL_IF_CONFIRMED : Disposition.RETRY;
+    }
+
+    private boolean isPastExpiry() {
+      return caller.getClock().getVerifiedHeight(wallet.address().ledger())
+          > signed.request().expiry();
+    }
+
+    private void handleExpiry() {
+      Request request = signed.request();
+      if (payment != null && payment.shouldRenew(request.expiry(), System.nanoTime())) {
+        outcome.completeExceptionally(new SignatureExpiredException());
+      } else if (isCheckingExpiry.compareAndSet(false, true)) {
+        watchCheck(findOutcomeAtExpiry(wallet, request, deadlineNs), outcome::complete);
+      }
+    }
+
+    /** A call that waits for its window gets no answer that would show its expiry. */
+    void watchExpiry(long timeNs) {
+      Runnable checkExpiry =
+          () -> {
+            if (isPastExpiry()) {
+              handleExpiry();
+            } else {
+              long intervalNs = caller.getTiming().getPollIntervalNs();
+              watchExpiry(System.nanoTime() + Timing.addJitter(intervalNs));
+            }
+          };
+      CoarseTimers.Timer timer = scheduler.getCoarseTimers().scheduleAt(timeNs, checkExpiry);
+      outcome.whenComplete((_, _) -> timer.cancelTimer());
     }
 
     /** Of the failures of check, only a proven conflict ends the submission. */

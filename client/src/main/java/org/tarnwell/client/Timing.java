@@ -15,6 +15,11 @@ record Timing(long blockNs) {
     return Math.max(blockNs, 4000 * MILLISECOND_NS);
   }
 
+  /** Exceeds a change of leader and a node's wait for admission, and is shorter than a freeze. */
+  long getMinOutageNs() {
+    return getOverloadPeriodNs() / 2;
+  }
+
   /** Returns the least time between two reads of one route. */
   long getPollIntervalNs() {
     return Math.max(blockNs / 20, 20 * MILLISECOND_NS);

@@ -272,7 +272,7 @@ public final class Wallet {
         new Payment(recipient, amount, memo),
         (transfer, checkFee) -> {
           checkFee.run();
-          return sender.sendNew(id, transfer, false, deadlineNs);
+          return sender.sendUnderPrivateId(id, transfer, deadlineNs);
         });
   }
 

@@ -79,7 +79,7 @@ class CallWindowTest {
     assertThat(window.isFull()).isFalse();
     releasePermits(1, Feedback.OVERLOADED);
     assertThat(window.isFull()).isTrue();
-    window.queueUnsigned(_ -> grantedStartsNs.add(-1L));
+    window.queueUnsigned(() -> false, _ -> grantedStartsNs.add(-1L));
     acquirePermits(1000, 2);
     releasePermits(251, Feedback.NONE);
     assertThat(grantedStartsNs).containsExactly(1000L, 1001L);
@@ -93,7 +93,7 @@ class CallWindowTest {
     releasePermits(1, Feedback.OVERLOADED);
     List<Integer> queuedTaskCounts = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
-      window.queueUnsigned(_ -> queuedTaskCounts.add(tasks.size()));
+      window.queueUnsigned(() -> false, _ -> queuedTaskCounts.add(tasks.size()));
     }
     while (permits.size() > 1) {
       window.releasePermit(permits.remove(), Feedback.NONE);

@@ -3,6 +3,8 @@ package org.tarnwell.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ class LedgerWindowsTest {
   private static final Address WALLET =
       new Address(1, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
   private static final Action TRANSFER = new Action.Transfer(WALLET, 1, 1, "");
+  private static final Timing TIMING = new Timing(Duration.ofHours(1).toNanos());
   private static final Call SUBMIT =
       new Call.Submit(
           new SignedRequest(
@@ -34,14 +37,14 @@ class LedgerWindowsTest {
               null));
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final LedgerWindows windows = new LedgerWindows(tasks::add);
+  private final LedgerWindows windows = new LedgerWindows(tasks::add, TIMING);
 
   @Test
   void unsignedTransfersStayUnsignedWhenTheirDestinationGetsItsOwnWindow() {
     List<Permit> sharedPermits = fillWindow();
     List<Permit> granted = new ArrayList<>();
     for (int index = 0; index < 10; index++) {
-      windows.queueUnsigned(TRANSFER, granted::add);
+      windows.queueUnsigned(TRANSFER, () -> false, granted::add);
     }
     windows.separateDestination(SUBMIT);
     List<Permit> destinationPermits = fillWindow();
@@ -61,6 +64,7 @@ class LedgerWindowsTest {
         windows.signWhenAdmitted(
             scheduler,
             TRANSFER,
+            null,
             System.nanoTime(),
             () -> CompletableFuture.completedFuture(signedCount.incrementAndGet()));
 
@@ -71,6 +75,50 @@ class LedgerWindowsTest {
     assertThat(signedCount).hasValue(0);
     assertThat(fillWindow()).hasSize(CallWindow.MIN_LIMIT);
     scheduler.stopThreads();
+  }
+
+  @Test
+  void paymentThatMissesItsDeadlineInTheQueueIsNeverSigned() {
+    List<Permit> permits = fillWindow();
+    AtomicInteger signedCount = new AtomicInteger();
+    Scheduler scheduler = new Scheduler();
+    long nowNs = System.nanoTime();
+    CompletableFuture<Integer> result =
+        windows.signWhenAdmitted(
+            scheduler,
+            TRANSFER,
+            startDeadline(nowNs - 3 * TIMING.blockNs()),
+            Timing.computeEndlessDeadlineNs(),
+            () -> CompletableFuture.completedFuture(signedCount.incrementAndGet()));
+
+    assertThatThrownBy(result::join).hasRootCauseInstanceOf(OverloadedException.class);
+    releasePermits(permits);
+    assertThat(signedCount).hasValue(0);
+    scheduler.stopThreads();
+  }
+
+  @Test
+  void outageRestartsTheWaitOfAnUnsignedPaymentWhichThenGetsTheLatestExpiry() {
+    long blockNs = TIMING.blockNs();
+    long startNs = System.nanoTime();
+    PaymentDeadline payment = startDeadline(startNs);
+    assertThat(payment.getSigningDeadlineNs(startNs)).isEqualTo(startNs + blockNs);
+    assertThat(payment.chooseFirstExpiry(30, startNs)).isEqualTo(2);
+
+    long resumptionNs = startNs + 5 * blockNs;
+    assertThat(payment.getSigningDeadlineNs(resumptionNs - 1)).isGreaterThan(resumptionNs);
+    for (int step = 0; step < 8; step++) {
+      windows.getHistory(TRANSFER).recordRefusal(resumptionNs + step * blockNs / 4);
+    }
+
+    long nowNs = resumptionNs + 2 * blockNs;
+    assertThat(payment.getSigningDeadlineNs(nowNs)).isEqualTo(resumptionNs + 2 * blockNs);
+    assertThat(payment.chooseFirstExpiry(30, nowNs)).isEqualTo(30);
+  }
+
+  private PaymentDeadline startDeadline(long startNs) {
+    ChainClock clock = new ChainClock(TIMING, InstantSource.system());
+    return new PaymentDeadline(clock, TIMING, windows, 0, TRANSFER, startNs);
   }
 
   /** Takes every permit of the transfer's window, after a refusal has lowered its limit. */

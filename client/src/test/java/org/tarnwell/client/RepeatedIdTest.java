@@ -218,12 +218,13 @@ class RepeatedIdTest extends NetworkFixture {
   }
 
   @Test
-  void pendingRequestIsResentUnchangedAndConflictsWithOtherContent() throws IOException {
+  void pendingRequestIsResentAndConflictsWithOtherContent() throws IOException {
     Wallet restarted = loadAfter(leavePendingPayment());
     assertFailsWith(restarted.sendPayment(ID, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
     assertThat(restarted.sendPayment(ID, RECIPIENT, 5, "").join().status())
         .isEqualTo(Status.COMPLETED);
-    assertThat(listSubmissions().distinct()).hasSize(1);
+    assertThat(listSubmissions().map(sent -> sent.request().withExpiry(0)).distinct()).hasSize(1);
+    assertThat(listSubmissions()).allMatch(sent -> sent.request().expiry() <= 130);
     assertThat(directory.resolve("wallet.key.pending")).isEmptyDirectory();
   }
 

@@ -108,6 +108,6 @@ class SignatureLifetimeTest extends NetworkFixture {
     assertThat(client.chooseExpiry(1).join()).isEqualTo(230);
 
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
-    assertThat(listSubmissions()).allMatch(sent -> sent.request().expiry() == 230);
+    assertThat(listSubmissions()).allMatch(sent -> sent.request().expiry() == 201);
   }
 }

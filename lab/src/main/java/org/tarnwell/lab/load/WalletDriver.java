@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.OverloadedException;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.lab.network.Seeds;
@@ -32,6 +34,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Performs operations through the SDK, and writes what was sent and verified to the record. */
 @SuppressWarnings(
@@ -119,21 +122,35 @@ final class WalletDriver {
     Action action =
         new Action.Transfer(
             record.wallets().getAddress(transfer.receiver()), transfer.amount(), record.fee(), "");
-    wallet
-        .prepareNewRequest(record.shard().createId(row), action, getRemainingTime())
-        .thenCompose(
-            request -> {
-              Duration timeout = getRemainingTime();
-              CompletableFuture<RequestResult> first = client.sendRequest(request, timeout);
-              if (!duplicated) {
-                return first.thenAccept(result -> recordResult(row, transfer, result));
-              }
-              CompletableFuture<RequestResult> second = client.sendRequest(request, timeout);
-              return first
-                  .acceptEither(second, result -> recordResult(row, transfer, result))
-                  .thenCompose(_ -> first.thenAcceptBoth(second, this::compareDuplicates));
-            })
-        .whenComplete((_, failure) -> finishOperation(failure));
+    UUID id = record.shard().createId(row);
+    CompletableFuture<?> sent =
+        duplicated
+            ? sendTwice(row, transfer, wallet.prepareNewRequest(id, action, getRemainingTime()))
+            : wallet
+                .submitAction(id, action)
+                .thenAccept(result -> recordResult(row, transfer, result));
+    sent.whenComplete(
+        (_, failure) -> {
+          boolean isOverloaded =
+              failure != null && failure.getCause() instanceof OverloadedException;
+          if (isOverloaded) {
+            recordStatus(row, transfer, Status.EXPIRED);
+          }
+          finishOperation(isOverloaded ? null : failure);
+        });
+  }
+
+  private CompletableFuture<?> sendTwice(
+      int row, Transfer transfer, CompletableFuture<SignedRequest> prepared) {
+    return prepared.thenCompose(
+        request -> {
+          Duration timeout = getRemainingTime();
+          CompletableFuture<RequestResult> first = client.sendRequest(request, timeout);
+          CompletableFuture<RequestResult> second = client.sendRequest(request, timeout);
+          return first
+              .acceptEither(second, result -> recordResult(row, transfer, result))
+              .thenCompose(_ -> first.thenAcceptBoth(second, this::compareDuplicates));
+        });
   }
 
   private Duration getRemainingTime() {

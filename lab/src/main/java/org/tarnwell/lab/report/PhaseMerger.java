@@ -38,6 +38,7 @@ final class PhaseMerger {
         all.getQuantileMs(0.99),
         all.getQuantileMs(0.999),
         all.getQuantileMs(1),
+        Latencies.mergeAll(parts.stream().map(PhaseSamples::untilFinal)).getQuantileMs(1),
         Double.isInfinite(worstP99Ms) ? null : worstP99Ms,
         unaffected.getQuantileMs(0.99),
         unaffected.getQuantileMs(1),

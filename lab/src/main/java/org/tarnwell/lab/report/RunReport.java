@@ -53,6 +53,7 @@ public record RunReport(
       @Nullable Double p99Ms,
       @Nullable Double p999Ms,
       @Nullable Double maxMs,
+      @Nullable Double maxOpenMs,
       @Nullable Double worstLedgerP99Ms,
       @Nullable Double unaffectedP99Ms,
       @Nullable Double unaffectedMaxMs,

@@ -58,6 +58,7 @@ public final class SampleCollector {
       double generatorCpuS) {
     WalletLayout layout = record.wallets().getLayout();
     Latencies all = new Latencies(PHASE_DIGITS);
+    Latencies untilFinal = new Latencies(PHASE_DIGITS);
     Latencies unaffected = new Latencies(PHASE_DIGITS);
     Latencies otherLedgers = new Latencies(PHASE_DIGITS);
     BitSet flowLedgers = new BitSet();
@@ -79,6 +80,10 @@ public final class SampleCollector {
         int source = layout.getLedger(transfer.sender());
         int destination = layout.getLedger(transfer.receiver());
         all.addSample(latencyUs);
+        untilFinal.addSample(
+            log.getStatus(row) == Status.UNRESOLVED
+                ? -1
+                : log.getFinishedUs(row) - transfer.scheduledUs());
         byLedger.get(source).addSample(latencyUs);
         if (destination != source) {
           byLedger.get(destination).addSample(latencyUs);
@@ -103,6 +108,7 @@ public final class SampleCollector {
         phase.durationS(),
         completedCount,
         all.encodeLatencies(),
+        untilFinal.encodeLatencies(),
         unaffected.encodeLatencies(),
         otherLedgers.encodeLatencies(),
         collectProgress(phase),

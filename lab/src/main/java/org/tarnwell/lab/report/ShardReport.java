@@ -45,6 +45,7 @@ public record ShardReport(
    *
    * @param completedCount the transfers that completed during the phase, whenever they were
    *     scheduled
+   * @param untilFinal as all, but until any final status
    * @param otherLedgers the transfers that touch neither the phase's outflow nor its inflow ledger
    * @param progress for each ledger
    * @param byLedger for each ledger, the transfers from or to it; empty in a warmup phase
@@ -55,6 +56,7 @@ public record ShardReport(
       double durationS,
       long completedCount,
       Encoded all,
+      Encoded untilFinal,
       Encoded unaffected,
       Encoded otherLedgers,
       List<LedgerProgress> progress,

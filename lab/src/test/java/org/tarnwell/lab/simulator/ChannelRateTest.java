@@ -13,7 +13,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -196,6 +195,22 @@ class ChannelRateTest {
     assertThat(scenario.listOutcomes()).isEmpty();
   }
 
+  @Test
+  void fullQueueOfAStalledLedgerIsToldApartFromAnOverload() {
+    Scenario scenario = new Scenario(Topology.createTopology(6, 3), 1);
+    scenario.simulation.runBlocks(0.5);
+    scenario.faults.killNode(scenario.world.getChain().listParticipants(0).getLast(), 2);
+    submitTransfer(scenario, 0, new ArrayList<>());
+    scenario.simulation.runBlocks(0.4);
+    List<Answer> answers = new ArrayList<>();
+    for (int index = 0; index < 9000; index++) {
+      submitTransfer(scenario, 0, answers);
+    }
+    scenario.simulation.runBlocks(0.01);
+
+    assertThat(answers).isNotEmpty().containsOnly(Answer.Problem.STALLED_QUEUE);
+  }
+
   /** Submits transferCount transfers at once from ledger 1, which takes 1.5 s. */
   private static long countRefusals(Scenario scenario, int transferCount) {
     List<Answer> answers = new ArrayList<>();
@@ -205,11 +220,7 @@ class ChannelRateTest {
     }
     scenario.simulation.runBlocks(0.14);
     assertThat(answers).hasSize(transferCount);
-    return answers.stream()
-        .filter(Answer.Problem.class::isInstance)
-        .map(Answer.Problem.class::cast)
-        .filter(problem -> problem.code() == ProblemCode.DESTINATION_UNAVAILABLE)
-        .count();
+    return answers.stream().filter(Answer.Problem.ABOVE_RATE::equals).count();
   }
 
   /** Submits a transfer to ledger 0 once, from a wallet that neither retries nor escalates. */

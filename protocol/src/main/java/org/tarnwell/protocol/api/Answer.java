@@ -78,8 +78,21 @@ public sealed interface Answer {
    */
   @Tag(5)
   record Problem(ProblemCode code, String detail, @Nullable String operatorUrl) implements Answer {
+    /** Clients compare the details of these two problems, so they are part of the API. */
+    public static final Problem ABOVE_RATE =
+        createProblem(
+            ProblemCode.DESTINATION_UNAVAILABLE, "the recipient's ledger is above its rate");
+
+    public static final Problem STALLED_QUEUE =
+        createProblem(ProblemCode.OVERLOADED, "the ledger is stalled, and its queue is full");
+
     public static Problem createProblem(ProblemCode code, String detail) {
       return new Problem(code, detail, null);
+    }
+
+    /** Returns whether the node claims that ledgers which commit have no capacity for the call. */
+    public boolean showsFullCapacity() {
+      return code == ProblemCode.OVERLOADED ? !equals(STALLED_QUEUE) : equals(ABOVE_RATE);
     }
   }
 

@@ -63,6 +63,10 @@ public record Request(
     }
   }
 
+  public Request withExpiry(long newExpiry) {
+    return new Request(wallet, id, newExpiry, action, grant, nonce, precondition);
+  }
+
   /** Returns this request as a result holds it. Earlier clients cannot decode the other fields. */
   public Request removeNonce() {
     return nonce == null && precondition == null

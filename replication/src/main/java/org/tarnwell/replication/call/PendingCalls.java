@@ -74,6 +74,8 @@ public final class PendingCalls {
   private final List<Waiters<?, ?>> tables =
       List.of(requests, credits, nonces, watches, captured, denials);
 
+  private long lastCommitMicros;
+
   /** A flood of one wallet's pages delays neither another wallet's, nor its own balance. */
   private record Share(PublicKey wallet, boolean isBalance) {}
 
@@ -195,6 +197,9 @@ public final class PendingCalls {
   }
 
   public void onCertified(List<Execution> committed) {
+    if (!committed.isEmpty()) {
+      lastCommitMicros = context.getTimeMicros();
+    }
     for (Execution execution : committed) {
       if (requests.getCount() + credits.getCount() > 0) {
         answerOutcomes(execution);
@@ -339,9 +344,17 @@ public final class PendingCalls {
     }
   }
 
+  /** Answers the calls for a debit that has waited too long for its destination's rate. */
+  void refuseAsAboveRate(Request request) {
+    failRequest(request, Answer.Problem.ABOVE_RATE);
+  }
+
+  /** Clients give up a payment under overload, but wait through a stall. */
   Answer.Problem createOverloaded() {
-    return Answer.Problem.createProblem(
-        ProblemCode.OVERLOADED, "ledger=" + log.getLedgerId() + " has a full queue");
+    return context.getTimeMicros() - lastCommitMicros > context.getTimeouts().getRetryMicros()
+        ? Answer.Problem.STALLED_QUEUE
+        : Answer.Problem.createProblem(
+            ProblemCode.OVERLOADED, "ledger=" + log.getLedgerId() + " has a full queue");
   }
 
   public static Answer.Problem createProblem(Request request, Admission admission) {

@@ -84,8 +84,7 @@ public final class RequestQueue {
         new DebitLimiter(
             context.leaders()::getLeader,
             this::appendRequest,
-            signed ->
-                pendingCalls.refuseRequest(signed.request(), Admission.DESTINATION_UNAVAILABLE));
+            signed -> pendingCalls.refuseAsAboveRate(signed.request()));
   }
 
   void countDirectArrival() {

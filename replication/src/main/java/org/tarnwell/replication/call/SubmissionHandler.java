@@ -101,9 +101,7 @@ final class SubmissionHandler {
     if (isUnavailable
         && checkRequest(submission) == Admission.DESTINATION_UNAVAILABLE
         && !log.mayHaveOutcome(RequestKey.createKey(request))) {
-      submission
-          .reply()
-          .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
+      submission.reply().accept(createDestinationProblem(submission));
       return;
     }
     gate.addVerifyingWeight(request.getWeight());
@@ -140,11 +138,19 @@ final class SubmissionHandler {
    */
   private Answer refuseForgery(Submission submission) {
     return isDestinationUnavailable(submission)
-        ? PendingCalls.createProblem(
-            submission.request().request(), Admission.DESTINATION_UNAVAILABLE)
+        ? createDestinationProblem(submission)
         : Answer.Problem.createProblem(
             ProblemCode.BAD_SIGNATURE,
             "the signature is not the signer's, for this request on this network");
+  }
+
+  /** Depends on no wallet, signer or id, as {@link #isDestinationUnavailable}. */
+  private Answer createDestinationProblem(Submission submission) {
+    SignedRequest signed = submission.request();
+    return !queue.hasStalledDestination(signed)
+            && queue.isRefusingDestination(submission.client(), signed)
+        ? Answer.Problem.ABOVE_RATE
+        : PendingCalls.createProblem(signed.request(), Admission.DESTINATION_UNAVAILABLE);
   }
 
   /** Depends on no wallet, signer or id. */
