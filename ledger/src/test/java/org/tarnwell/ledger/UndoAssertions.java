@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ final class UndoAssertions {
           "IncrementalTree.leafFunction",
           "IncrementalTree.dirtyFlags",
           "IncrementalTree.dirtyIndexes");
+
+  private static final Map<Class<?>, List<Field>> FIELDS = new ConcurrentHashMap<>();
 
   private UndoAssertions() {}
 
@@ -164,18 +167,24 @@ final class UndoAssertions {
   }
 
   private static Map<String, @Nullable Object> copyFields(Object object) {
-    Map<String, @Nullable Object> fields = new HashMap<>();
-    for (Field field : object.getClass().getDeclaredFields()) {
-      String name = object.getClass().getSimpleName() + "." + field.getName();
-      if (!Modifier.isStatic(field.getModifiers()) && !IGNORED_FIELDS.contains(name)) {
-        field.setAccessible(true);
-        try {
-          fields.put(name, copyValue(field.get(object)));
-        } catch (IllegalAccessException exception) {
-          throw new LinkageError("cannot read field=" + name, exception);
-        }
+    Map<String, @Nullable Object> values = new HashMap<>();
+    for (Field field : FIELDS.computeIfAbsent(object.getClass(), UndoAssertions::listFields)) {
+      try {
+        values.put(field.getName(), copyValue(field.get(object)));
+      } catch (IllegalAccessException exception) {
+        throw new LinkageError("cannot read field=" + field, exception);
       }
     }
+    return values;
+  }
+
+  private static List<Field> listFields(Class<?> type) {
+    List<Field> fields =
+        Stream.of(type.getDeclaredFields())
+            .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .filter(field -> !IGNORED_FIELDS.contains(type.getSimpleName() + "." + field.getName()))
+            .toList();
+    fields.forEach(field -> field.setAccessible(true));
     return fields;
   }
 }
