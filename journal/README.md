@@ -613,6 +613,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
 - [salvage-blocked-by-uncommitted-update](bugs/salvage-blocked-by-uncommitted-update.md): An uncommitted update blocked the salvage, and the runbook then voided payments
 - [salvage-fails-for-later-seat](bugs/salvage-fails-for-later-seat.md): `operator salvage` exited with 1 for a ledger that the damaged store never held
+- [scattered-damage-stalls-recovery](bugs/scattered-damage-stalls-recovery.md): One damaged update per store, each in another place, stalled a recovery
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.encoding.Bytes;
@@ -120,6 +122,26 @@ class LedgerSalvageTest {
     captureSource();
     source.deleteKey(Table.BODY.createKey(0, certifiedHeight - 2));
     assertThat(salvageInto(backup).salvagedHeight()).isEqualTo(certifiedHeight);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,4", "4,2", "3,4"})
+  void joinsTwoStoresThatLackDifferentUpdatesBetweenTwoCertificates(
+      int firstOffset, int secondOffset) {
+    for (int offset : List.of(firstOffset, secondOffset)) {
+      assertThat(readState(backup).certifiedHeight()).isLessThan(certifiedHeight);
+      captureSource();
+      for (long height = certifiedHeight - 5; height < certifiedHeight; height++) {
+        source.deleteKey(Table.CERTIFICATE.createKey(0, height));
+        source.deleteKey(Table.RECENT_CERTIFICATE.createKey(0, height));
+      }
+      source.deleteKey(Table.HEADER.createKey(0, certifiedHeight - offset));
+      source.deleteKey(Table.BODY.createKey(0, certifiedHeight - offset));
+      assertThat(salvageInto(backup).isComplete()).isEqualTo(offset == secondOffset);
+    }
+
+    captureSource();
+    assertHoldsTheSourcesLog(backup, 1);
   }
 
   @Test

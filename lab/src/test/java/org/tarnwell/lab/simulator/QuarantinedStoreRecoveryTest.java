@@ -252,6 +252,70 @@ class QuarantinedStoreRecoveryTest {
     assertResumes(scenario);
   }
 
+  /** A damaged record of the write-ahead log hides the update's header too. */
+  private static void deleteUpdateRows(SimulatedDisk disk, long height) {
+    Stream.of(Table.HEADER, Table.BODY)
+        .forEach(table -> disk.deleteKey(table.createKey(0, height)));
+  }
+
+  /** Leaves the updates after fromHeight no proof below toHeight, and no snapshot above them. */
+  private static void deleteProofs(SimulatedDisk disk, long fromHeight, long toHeight) {
+    disk.deleteKey(Table.SNAPSHOT_MANIFEST.createKey(0));
+    for (long height = fromHeight; height < toHeight; height++) {
+      disk.deleteKey(Table.CERTIFICATE.createKey(0, height));
+      disk.deleteKey(Table.RECENT_CERTIFICATE.createKey(0, height));
+    }
+  }
+
+  /** 600 later updates put the damage beyond the length of a branch. */
+  @ParameterizedTest
+  @CsvSource({"3,0,1", "3,0,-1", "5,0,2", "3,600,1", "5,600,-2"})
+  void declarationJoinsStoresThatLackDifferentUpdatesBetweenTwoCertificates(
+      int quorumSize, int laterCount, int heightStep) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    long certifiedHeight = completePayments(scenario, 32).height();
+    UpdateId committed = completePayments(scenario, laterCount);
+    killNodes(scenario);
+    for (SimulatedNode node : scenario.world.getNodes()) {
+      deleteProofs(node.getDisk(), certifiedHeight - 32, certifiedHeight - 1);
+      deleteUpdateRows(node.getDisk(), certifiedHeight - 16 + (long) heightStep * node.getId());
+    }
+    restoreNodes(scenario, backups);
+
+    Runbook.declareRecoveredMembers(scenario);
+
+    assertResumesAfter(scenario, committed);
+  }
+
+  /** Each update is intact in only one of two stores, which are on one node or on two. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declarationJoinsTwoStoresThatHoldAlternateUpdates(boolean isOnOneNode) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    UpdateId committed = completePayments(scenario, 20);
+    killNodes(scenario);
+    for (DiskImage backup : backups) {
+      SimulatedDisk disk = getDisk(scenario, backup.node());
+      deleteProofs(disk, committed.height() - 20, committed.height());
+      for (int offset = 1; offset < 16; offset++) {
+        if (offset % 2 != backup.node()) {
+          deleteUpdateRows(disk, committed.height() - offset);
+        }
+      }
+      replaceStore(scenario, backup.node(), backup.disk().createCopy());
+    }
+    if (isOnOneNode) {
+      getDisk(scenario, 1).moveQuarantinedStores(getDisk(scenario, 0));
+    }
+    startNodes(scenario);
+
+    Runbook.declareRecoveredMembers(scenario);
+
+    assertResumesAfter(scenario, committed);
+  }
+
   @Test
   void snapshotSkipsAnUpdateThatIsDamagedEverywhere() {
     Scenario scenario = new Scenario(3, 1);

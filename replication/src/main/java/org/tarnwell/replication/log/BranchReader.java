@@ -1,8 +1,8 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -25,29 +25,49 @@ public final class BranchReader {
   private final LedgerLog log;
   private final DroppedUpdates dropped;
 
-  private BranchReader(Store store, int ledger) {
+  public BranchReader(Store store, int ledger) {
     log = new LedgerLog(store, ledger);
     dropped = new DroppedUpdates(store, ledger);
   }
 
   /**
-   * The response is empty unless one of the node's stores holds every header of the requested
-   * range.
+   * Takes each header from any of the node's stores. The response has updates only if the headers
+   * reach fromHeight.
    */
   public static PeerMessage.Branch readBranch(Store live, PeerMessage.FetchBranch fetch) {
-    PeerMessage.Branch best = new PeerMessage.Branch(fetch.ledger(), List.of(), List.of());
-    Iterator<PeerMessage.Branch> branches =
-        Stores.readStores(live, store -> new BranchReader(store, fetch.ledger()).readBranch(fetch))
-            .iterator();
-    while (best.updates().isEmpty() && branches.hasNext()) {
-      PeerMessage.Branch next = branches.next();
-      best = next.headers().isEmpty() ? best : next;
+    int ledger = fetch.ledger();
+    long headerCount = fetch.head().height() - fetch.fromHeight() + 1;
+    List<Header> headers = new ArrayList<>();
+    if (fetch.fromHeight() < 1
+        || fetch.head().height() < fetch.fromHeight()
+        || headerCount > MAX_BRANCH_LENGTH) {
+      return new PeerMessage.Branch(ledger, headers, List.of());
     }
-    return best;
+    while (headers.size() < headerCount) {
+      long height = fetch.head().height() - headers.size();
+      Hash hash = headers.isEmpty() ? fetch.head().hash() : headers.getFirst().parent();
+      List<Header> ancestors =
+          readFirstRange(
+              live, ledger, reader -> reader.listHeaders(fetch.fromHeight(), height, hash));
+      if (ancestors.isEmpty()) {
+        return new PeerMessage.Branch(ledger, headers, List.of());
+      }
+      headers.addAll(0, ancestors);
+    }
+    return new PeerMessage.Branch(
+        ledger, headers, readFirstRange(live, ledger, reader -> reader.listUpdates(headers)));
   }
 
-  private PeerMessage.Branch readBranch(PeerMessage.FetchBranch fetch) {
-    List<Header> headers = listHeaders(fetch);
+  /** Returns the first non-empty result of read among the node's stores. */
+  private static <T> List<T> readFirstRange(
+      Store live, int ledger, Function<BranchReader, List<T>> read) {
+    return Stores.readStores(live, store -> read.apply(new BranchReader(store, ledger)))
+        .filter(range -> !range.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private List<Update> listUpdates(List<Header> headers) {
     List<Update> updates = new ArrayList<>();
     long byteCount = 0;
     for (Header header : headers) {
@@ -58,33 +78,33 @@ public final class BranchReader {
       byteCount += Encoding.encodeValue(UpdateBody.class, update.body()).length;
       updates.add(update);
     }
-    return new PeerMessage.Branch(fetch.ledger(), headers, updates);
+    return updates;
   }
 
-  private List<Header> listHeaders(PeerMessage.FetchBranch fetch) {
-    long headHeight = fetch.head().height();
-    if (fetch.fromHeight() < 1
-        || headHeight < fetch.fromHeight()
-        || headHeight - fetch.fromHeight() >= MAX_BRANCH_LENGTH) {
-      return List.of();
-    }
+  /** Returns the consecutive headers that end with headHash, in ascending order. */
+  private List<Header> listHeaders(long fromHeight, long headHeight, Hash headHash) {
     List<Header> headers = new ArrayList<>();
-    Hash hash = fetch.head().hash();
-    for (long height = headHeight; height >= fetch.fromHeight(); height--) {
-      LedgerLog.SignedHeader signed = log.findHeader(height);
-      if (signed == null || !Hashing.hashRecord(signed.header()).equals(hash)) {
-        signed = dropped.findHeader(height, hash);
+    Hash hash = headHash;
+    for (long height = headHeight; height >= fromHeight; height--) {
+      Header header = findHeader(height, hash);
+      if (header == null) {
+        break;
       }
-      if (signed == null) {
-        return List.of();
-      }
-      headers.addFirst(signed.header());
-      hash = signed.header().parent();
+      headers.addFirst(header);
+      hash = header.parent();
     }
     return headers;
   }
 
-  private @Nullable Update findUpdate(Header header) {
+  public @Nullable Header findHeader(long height, Hash hash) {
+    LedgerLog.SignedHeader signed = log.findHeader(height);
+    if (signed == null || !Hashing.hashRecord(signed.header()).equals(hash)) {
+      signed = dropped.findHeader(height, hash);
+    }
+    return signed == null ? null : signed.header();
+  }
+
+  public @Nullable Update findUpdate(Header header) {
     Update update = log.findUpdate(header.height());
     return update != null && update.header().equals(header)
         ? update

@@ -358,7 +358,10 @@ public sealed interface PeerMessage {
   @Tag(92)
   record FetchBranch(int ledger, UpdateId head, long fromHeight) implements PeerMessage {}
 
-  /** All headers of the requested range in ascending order, or none; and the first updates. */
+  /**
+   * The requested headers above the sender's highest missing one, in ascending order; and the first
+   * updates, if no header is missing.
+   */
   @Tag(93)
   record Branch(int ledger, List<Header> headers, List<Update> updates) implements PeerMessage {}
 

@@ -66,6 +66,12 @@ public final class DroppedUpdates {
         limit);
   }
 
+  public void deleteUpdate(Header header) {
+    Hash hash = Hashing.hashRecord(header);
+    rows.deleteRow(createKey(Table.DROPPED_HEADER, header.height(), hash));
+    rows.deleteRow(createKey(Table.DROPPED_BODY, header.height(), hash));
+  }
+
   /** Deletes the updates at the heights at which the log holds the committed ones. */
   public void discardThrough(long certifiedHeight) {
     if (!mayHaveRows) {
@@ -78,9 +84,7 @@ public final class DroppedUpdates {
       if (header.height() > certifiedHeight) {
         mayHaveRows = true;
       } else {
-        Hash hash = Hashing.hashRecord(header);
-        rows.deleteRow(createKey(Table.DROPPED_HEADER, header.height(), hash));
-        rows.deleteRow(createKey(Table.DROPPED_BODY, header.height(), hash));
+        deleteUpdate(header);
       }
     }
   }

@@ -2,10 +2,13 @@ package org.tarnwell.replication.sync;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -24,10 +27,13 @@ import org.tarnwell.settlement.ReportedChain;
 /**
  * Moves the log onto a branch that is known by its hashes: the selection of a freeze, or the base
  * that the chain has fixed. {@link Synchronizer} fetches by height, and so misses a branch that its
- * holders have dropped.
+ * holders have dropped, or of which no single store has every header up to a proof.
  */
 public final class BranchFetcher {
   private static final int NO_PEER = -1;
+
+  /** The synchronizer covers a longer gap with fewer requests, unless the log stays idle. */
+  private static final int LONG_GAP_IDLE_TICKS = NodeContext.TICKS_PER_BLOCK / 2;
 
   /** The branch to fetch, and what is known of it. */
   private static final class Target {
@@ -39,8 +45,11 @@ public final class BranchFetcher {
     /** Whether it is a selection among holders' offers, which may lie in an ended epoch. */
     boolean isOffer;
 
-    /** Consecutive up to the head. Verified headers extend it downwards. */
+    /** Verified headers extend it downwards. Far above the log it has one hash per request. */
     final NavigableMap<Long, Hash> hashes = new TreeMap<>();
+
+    /** The last height of each peer's latest request. */
+    final Map<Integer, Long> requestedHeights = new HashMap<>();
 
     @Nullable Header header;
 
@@ -62,6 +71,7 @@ public final class BranchFetcher {
   private final LedgerHead log;
   private final LogWriter writer;
   private final UpdateIngest ingest;
+  private final BooleanSupplier isDownloading;
   private final FetchPacer pacer;
 
   /** The peers that this round has yet to ask. */
@@ -70,8 +80,15 @@ public final class BranchFetcher {
   private @Nullable Target target;
   private int awaitedPeer = NO_PEER;
   private UpdateId headAtLastTick;
+  private long idleTickCount;
 
-  BranchFetcher(NodeContext context, LedgerHead log, LogWriter writer, UpdateIngest ingest) {
+  BranchFetcher(
+      NodeContext context,
+      LedgerHead log,
+      LogWriter writer,
+      UpdateIngest ingest,
+      BooleanSupplier isDownloading) {
+    this.isDownloading = isDownloading;
     this.context = context;
     this.log = log;
     this.writer = writer;
@@ -153,7 +170,9 @@ public final class BranchFetcher {
     ingest.onTick();
     boolean isStuck = log.getId().equals(headAtLastTick);
     headAtLastTick = log.getId();
-    if (isStuck && target != null && !log.containsUpdate(target.head) && !ingest.isBusy()) {
+    isStuck &= target != null && !log.containsUpdate(target.head) && !ingest.isBusy();
+    idleTickCount = isStuck && !isDownloading.getAsBoolean() ? idleTickCount + 1 : 0;
+    if (isStuck) {
       if (remainingPeers.isEmpty()) {
         startRound(List.of());
       }
@@ -185,19 +204,66 @@ public final class BranchFetcher {
         || pacer.isDeferred(peer)) {
       return;
     }
-    long fromHeight = Math.max(getCommonHeight(target), log.getFinalHeight()) + 1;
+    long fromHeight = getFirstMissingHeight(target);
     Hash next = target.hashes.get(fromHeight);
     boolean isWithheld =
         next != null
             && fromHeight > target.chain.proven().height()
             && (ingest.isInvalid(next) || (fromHeight > log.getHeight() && ingest.isHeld(next)));
-    // The synchronizer covers a longer gap, which certificates prove.
-    if (!isWithheld && target.head.height() - fromHeight < BranchReader.MAX_BRANCH_LENGTH) {
+    if (!isWithheld
+        && fromHeight <= target.head.height()
+        && (target.head.height() - fromHeight < BranchReader.MAX_BRANCH_LENGTH
+            || idleTickCount >= LONG_GAP_IDLE_TICKS)) {
       awaitedPeer = peer;
-      pacer.recordRequest(peer, fromHeight);
-      context.sendMessage(
-          peer, new PeerMessage.FetchBranch(log.getLedgerId(), target.head, fromHeight));
+      requestRange(
+          target, peer, selectLastHeight(target, fromHeight + BranchReader.MAX_BRANCH_LENGTH - 1));
     }
+  }
+
+  private long getFirstMissingHeight(Target branch) {
+    return Math.max(getCommonHeight(branch), log.getFinalHeight()) + 1;
+  }
+
+  /**
+   * Returns the missing height with a known hash that is the highest through maxHeight, or else the
+   * lowest. The log must end below the head of branch.
+   */
+  private long selectLastHeight(Target branch, long maxHeight) {
+    NavigableMap<Long, Hash> missing = branch.hashes.tailMap(getFirstMissingHeight(branch), true);
+    return Objects.requireNonNullElse(missing.floorKey(maxHeight), missing.firstKey());
+  }
+
+  private void requestRange(Target branch, int peer, long lastHeight) {
+    long fromHeight =
+        Math.max(getFirstMissingHeight(branch), lastHeight - BranchReader.MAX_BRANCH_LENGTH + 1);
+    Hash hash = Objects.requireNonNull(branch.hashes.get(lastHeight));
+    branch.requestedHeights.put(peer, lastHeight);
+    pacer.recordRequest(peer, fromHeight);
+    // The recipient ignores the epoch.
+    UpdateId last = new UpdateId(log.getLedgerId(), branch.head.epoch(), lastHeight, hash);
+    context.sendMessage(peer, new PeerMessage.FetchBranch(log.getLedgerId(), last, fromHeight));
+  }
+
+  /**
+   * Asks peer for the committed range below headers, which it may hold although it lacks a later
+   * update. Returns whether there is such a range.
+   */
+  private boolean requestLowerRange(Target branch, int peer, List<Header> headers) {
+    Long requestedHeight = branch.requestedHeights.get(peer);
+    long provenHeight = branch.chain.proven().height();
+    if (requestedHeight == null
+        || branch.isUnlinked
+        || getFirstMissingHeight(branch) > provenHeight) {
+      return false;
+    }
+    // Unless the range has ended there, the peer lacks the parent of the first header.
+    long maxHeight = headers.isEmpty() ? 0 : headers.getFirst().height() - 2;
+    long lastHeight = selectLastHeight(branch, Math.min(maxHeight, provenHeight));
+    if (lastHeight >= requestedHeight) {
+      return false;
+    }
+    requestRange(branch, peer, lastHeight);
+    return true;
   }
 
   /** Returns the greatest height at which the log is known to match branch, or -1. */
@@ -219,22 +285,26 @@ public final class BranchFetcher {
         || response.updates().size() > response.headers().size()) {
       return;
     }
-    if (response.headers().isEmpty()) {
+    List<Header> headers = response.headers();
+    boolean isPage = !headers.isEmpty() && pacer.recordPage(peer, headers.getFirst().height());
+    if (!isPage && response.updates().isEmpty()) {
       pacer.recordEnd(peer, 0);
-    } else {
-      pacer.recordPage(peer, response.headers().getFirst().height());
     }
-    response.headers().reversed().forEach(header -> linkHeader(branch, header));
+    headers.reversed().forEach(header -> linkHeader(branch, header));
     UpdateId headBefore = log.getId();
+    long firstMissingHeight = getFirstMissingHeight(branch);
     if (!branch.isUnlinked && !log.containsUpdate(branch.head)) {
       response.updates().forEach(update -> offerUpdate(branch, update));
     }
-    if (peer != awaitedPeer) {
+    boolean isIncomplete = headers.isEmpty() || headers.getFirst().height() > firstMissingHeight;
+    if ((isIncomplete && requestLowerRange(branch, peer, headers)) || peer != awaitedPeer) {
       return;
     }
     if (log.getId().equals(headBefore) && !ingest.isBusy()) {
       requestFromNextPeer();
-    } else if (response.updates().size() < response.headers().size() && !ingest.isBusy()) {
+    } else if (!ingest.isBusy()
+        && response.updates().stream()
+            .noneMatch(update -> update.header().height() == branch.head.height())) {
       requestBranch(peer);
     } else {
       // The tick continues with this peer once the page has been executed.
@@ -243,12 +313,17 @@ public final class BranchFetcher {
     }
   }
 
-  private static void linkHeader(Target branch, Header header) {
+  private void linkHeader(Target branch, Header header) {
     if (Hashing.hashRecord(header).equals(branch.hashes.get(header.height()))) {
       Hash parent = branch.hashes.putIfAbsent(header.height() - 1, header.parent());
       branch.isUnlinked |= parent != null && !parent.equals(header.parent());
       if (header.computeId().equals(branch.head)) {
         branch.header = header;
+      }
+      if (header.height() > log.getHeight() + 2 * BranchReader.MAX_BRANCH_LENGTH
+          && header.height() < branch.chain.proven().height()
+          && header.height() % BranchReader.MAX_BRANCH_LENGTH != 0) {
+        branch.hashes.remove(header.height());
       }
     }
   }

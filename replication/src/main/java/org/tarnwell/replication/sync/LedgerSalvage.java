@@ -3,12 +3,14 @@ package org.tarnwell.replication.sync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -74,6 +76,10 @@ public final class LedgerSalvage {
   private final SnapshotStore snapshots;
   private final Store sourceStore;
   private final LedgerLog sourceLog;
+  private final DroppedUpdates dropped;
+
+  /** Of the source, and of the target with what earlier salvages have left there. */
+  private final List<BranchReader> readers;
 
   /** The state at the log's head, or null until an update is appended. */
   private @Nullable Ledger ledger;
@@ -88,6 +94,9 @@ public final class LedgerSalvage {
     this.snapshots = new SnapshotStore(target.store(), ledgerId);
     this.sourceStore = source;
     this.sourceLog = new LedgerLog(source, ledgerId);
+    this.dropped = new DroppedUpdates(target.store(), ledgerId);
+    this.readers =
+        List.of(new BranchReader(source, ledgerId), new BranchReader(target.store(), ledgerId));
     SnapshotManifest manifest = snapshots.findManifest();
     finalHeight =
         Math.max(
@@ -140,29 +149,24 @@ public final class LedgerSalvage {
     }
   }
 
-  /**
-   * Follows the source's headers from finalHeight, and imports the updates up to its last proof.
-   */
+  /** Imports the updates up to the source's last proof that the readers link to finalHeight. */
   private void importUpdates() {
     if (snapshots.findManifest() == null && log.getState().backfillHeight() > 0) {
       // A rollback has removed the snapshot, and the gap prevents a replay.
       return;
     }
-    UpdateId parent = findOwnId(finalHeight);
     long syncedHeight = finalHeight;
-    while (parent != null) {
-      LedgerLog.SignedHeader signed = sourceLog.findHeader(parent.height() + 1);
-      if (signed == null || !canFollow(signed.header(), parent)) {
-        return;
-      }
-      Header header = signed.header();
-      parent = header.computeId();
+    for (Header header = findNextHeader(findOwnId(finalHeight));
+        header != null;
+        header = findNextHeader(header.computeId())) {
       Certificate certificate = sourceLog.findCertificate(header.height());
       boolean isCertified =
           certificate != null && certificate.header().equals(header) && target.isValid(certificate);
-      if (isCertified || isRecordedOnChain(parent)) {
-        if (!dropConflictingUpdates(header, isCertified ? certificate : null)
-            || !appendUpdates(header)) {
+      if (isCertified || isRecordedOnChain(header.computeId())) {
+        List<Header> branch = listBranch(header);
+        if (branch.isEmpty()
+            || !dropConflictingUpdates(branch, isCertified ? certificate : null)
+            || !appendUpdates(branch)) {
           return;
         }
         recordProof(header, isCertified ? certificate : null);
@@ -174,22 +178,59 @@ public final class LedgerSalvage {
     }
   }
 
-  private boolean canFollow(Header header, UpdateId parent) {
-    return header.ledger() == ledgerId
-        && header.height() == parent.height() + 1
-        && header.parent().equals(parent.hash())
-        && header.chainHeight() <= target.chain().getHeight();
+  /**
+   * Returns the source's first readable header after previous, or null if there is none within a
+   * branch's length or it cannot descend from previous.
+   */
+  private @Nullable Header findNextHeader(@Nullable UpdateId previous) {
+    for (int offset = 1; previous != null && offset <= BranchReader.MAX_BRANCH_LENGTH; offset++) {
+      LedgerLog.SignedHeader signed = sourceLog.findHeader(previous.height() + offset);
+      if (signed != null) {
+        Header header = signed.header();
+        return header.ledger() == ledgerId
+                && header.height() == previous.height() + offset
+                && (offset > 1 || header.parent().equals(previous.hash()))
+                && header.chainHeight() <= target.chain().getHeight()
+            ? header
+            : null;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the headers after finalHeight through proven, or none unless the hashes link them. */
+  private List<Header> listBranch(Header proven) {
+    List<Header> headers = new ArrayList<>(List.of(proven));
+    while (headers.getLast().height() > finalHeight + 1) {
+      Header child = headers.getLast();
+      Header parent = findFirst(reader -> reader.findHeader(child.height() - 1, child.parent()));
+      if (parent == null) {
+        return List.of();
+      }
+      headers.add(parent);
+    }
+    Hash finalHash = Objects.requireNonNull(findOwnId(finalHeight)).hash();
+    return headers.getLast().parent().equals(finalHash) ? headers.reversed() : List.of();
+  }
+
+  private <T> @Nullable T findFirst(Function<BranchReader, @Nullable T> read) {
+    return readers.stream().map(read).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   /**
-   * Moves the log's updates that conflict with the source's branch through proven to its {@link
-   * DroppedUpdates}. Returns false instead if the chain has made one of them a base.
+   * Moves the log's updates that conflict with branch to its {@link DroppedUpdates}. Returns false
+   * instead if the chain has made one of them a base.
    */
-  private boolean dropConflictingUpdates(Header proven, @Nullable Certificate certificate) {
+  private boolean dropConflictingUpdates(List<Header> branch, @Nullable Certificate certificate) {
+    Header proven = branch.getLast();
     long headHeight = log.getState().headHeight();
     long maxHeight = Math.min(headHeight, proven.height());
     long commonHeight = finalHeight;
-    while (commonHeight < maxHeight && isInBothLogs(commonHeight + 1)) {
+    while (commonHeight < maxHeight
+        && branch
+            .get((int) (commonHeight - finalHeight))
+            .computeId()
+            .equals(findOwnId(commonHeight + 1))) {
       commonHeight++;
     }
     if (commonHeight == maxHeight) {
@@ -200,7 +241,6 @@ public final class LedgerSalvage {
     if (conflicting.stream().anyMatch(update -> isRecordedOnChain(update.header().computeId()))) {
       return false;
     }
-    DroppedUpdates dropped = new DroppedUpdates(target.store(), ledgerId);
     conflicting.forEach(dropped::addUpdate);
     Rows rows = new Rows(target.store());
     int epoch = conflicting.getFirst().header().epoch();
@@ -219,30 +259,23 @@ public final class LedgerSalvage {
     return true;
   }
 
-  private boolean isInBothLogs(long height) {
-    LedgerLog.SignedHeader signed = sourceLog.findHeader(height);
-    return signed != null && signed.header().computeId().equals(findOwnId(height));
-  }
-
   private boolean hasEnded(int epoch) {
     EpochRecord record = target.chain().findEpoch(ledgerId, epoch);
     return record == null || record.end() != null;
   }
 
   /**
-   * Keeps the source's updates after its last proof as {@link DroppedUpdates}. The chain may still
-   * make one its base, through a certificate that this store lacks.
+   * Keeps the source's updates after finalHeight as {@link DroppedUpdates}. Another store may
+   * supply an update between them, or the chain may make one its base.
    */
   private void importUnprovenUpdates() {
-    DroppedUpdates dropped = new DroppedUpdates(target.store(), ledgerId);
-    UpdateId parent = findOwnId(finalHeight);
-    while (parent != null && parent.height() < finalHeight + BranchReader.MAX_BRANCH_LENGTH) {
-      Update update = sourceLog.findUpdate(parent.height() + 1);
-      if (update == null || !canFollow(update.header(), parent) || !update.hasMatchingCore()) {
-        return;
-      }
-      parent = update.header().computeId();
-      if (dropped.findUpdate(parent.height(), parent.hash()) == null) {
+    for (Header header = findNextHeader(findOwnId(finalHeight));
+        header != null && header.height() <= finalHeight + BranchReader.MAX_BRANCH_LENGTH;
+        header = findNextHeader(header.computeId())) {
+      Update update = sourceLog.findUpdate(header.height());
+      if (update != null
+          && update.hasMatchingCore()
+          && dropped.findUpdate(header.height(), header.computeId().hash()) == null) {
         dropped.addUpdate(update);
       }
     }
@@ -258,14 +291,21 @@ public final class LedgerSalvage {
   }
 
   /**
-   * Appends the updates through proven, and returns whether all are readable. Those before an
-   * unreadable one stay without a certificate, so that another store can continue from them.
+   * Appends the updates of branch, and returns whether all are readable. Those before an unreadable
+   * one stay without a certificate, so that another store can continue from them.
    */
-  private boolean appendUpdates(Header proven) {
+  private boolean appendUpdates(List<Header> branch) {
+    Header proven = branch.getLast();
     List<Update> updates = new ArrayList<>();
     for (long height = log.getState().headHeight() + 1; height <= proven.height(); height++) {
-      Update update = sourceLog.findUpdate(height);
-      if (update == null || !update.hasMatchingCore()) {
+      Header header = branch.get((int) (height - finalHeight - 1));
+      Update update =
+          findFirst(
+              reader -> {
+                Update copy = reader.findUpdate(header);
+                return copy != null && copy.hasMatchingCore() ? copy : null;
+              });
+      if (update == null) {
         break;
       }
       updates.add(update);
@@ -276,6 +316,7 @@ public final class LedgerSalvage {
       for (Update update : updates) {
         Execution execution = loadLedger().executeUpdate(update, target.chain());
         log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
+        dropped.deleteUpdate(update.header());
       }
     }
     return isComplete;

@@ -71,7 +71,7 @@ public final class Synchronizer {
     this.log = log;
     this.writer = writer;
     this.download = download;
-    branchFetcher = new BranchFetcher(context, log, writer, ingest);
+    branchFetcher = new BranchFetcher(context, log, writer, ingest, download::isTransferring);
     pacer = new FetchPacer(context::getTimeMicros, context.getTickMicros());
   }
 
