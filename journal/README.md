@@ -235,6 +235,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [backup-of-damaged-chain](bugs/backup-of-damaged-chain.md): A backup copied a damaged store and succeeded
 - [backup-omits-opening-balances](bugs/backup-omits-opening-balances.md): A backup omitted the opening balances
 - [backup-omits-tls-files](bugs/backup-omits-tls-files.md): A backup omitted the TLS files
+- [backup-stops-node-with-full-archive](bugs/backup-stops-node-with-full-archive.md): A backup beside a full archive volume took the running node off the network
 - [bad-sector-halts-node](bugs/bad-sector-halts-node.md): An unreadable sector halted the node at each read or start
 - [bad-sector-hides-later-payments](bugs/bad-sector-hides-later-payments.md): One zeroed sector per node voided every later payment
 - [base-without-a-copy](bugs/base-without-a-copy.md): A ledger stalls for good if every copy of a freeze's base is lost

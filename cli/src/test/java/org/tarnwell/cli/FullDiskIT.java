@@ -150,6 +150,64 @@ class FullDiskIT {
     }
   }
 
+  @Test
+  void backupBesideAFullVolumeLeavesTheNodeRunning() throws Exception {
+    try (SmallDisk archiveDisk = new SmallDisk(directory.resolve("archive"), 160 << 20);
+        SmallDisk dataDisk = new SmallDisk(directory.resolve("disk"), 160 << 20);
+        TestCluster cluster =
+            TestCluster.startCluster(
+                directory,
+                ClusterSpec.createSpec(4, 3).withBlockIntervalMs(1000).withSilenceBlocks(300));
+        NetworkClient client = cluster.openClient()) {
+      ManagedProcess node = cluster.processes.getNode(0);
+      Path operator = node.getFiles().directory();
+      Path config = node.getFiles().getConfigFile();
+      node.stopProcess();
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replaceFirst("\\{", "{\"archive_directory\": \"" + archiveDisk.getRoot() + "\","));
+      node.startProcess();
+      LocalCluster.waitUntilReady(List.of(node), TestCluster.TIMEOUT);
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      requirePayment(payer, payee);
+
+      archiveDisk.fillUntil(0);
+      Path backup = directory.resolve("full-archive.zip");
+      runBackup(node, backup).requireSuccess();
+      archiveDisk.fillUntil(0);
+      runBackup(node, archiveDisk.getRoot().resolve("backup.zip"))
+          .requireFailure("Choose another volume");
+      assertThat(getStatus(node).disk().freeBytes()).isZero();
+      assertThat(readLog(node)).doesNotContain("write_failed");
+
+      node.stopProcess();
+      archiveDisk.deleteFiller();
+      CommandRun.runMain("operator", "restore", "--discard", "--dir", operator, backup)
+          .requireSuccess();
+      node.startProcess();
+      LocalCluster.waitUntilReady(List.of(node), TestCluster.TIMEOUT);
+      requirePayment(payer, payee);
+      assertThat(readLog(node)).doesNotContain("store_corrupt");
+
+      ManagedProcess member = cluster.processes.getNode(1);
+      member.stopProcess();
+      dataDisk.moveDirectory(member.getFiles().getDataDirectory());
+      member.startProcess();
+      LocalCluster.waitUntilReady(List.of(member), TestCluster.TIMEOUT);
+      dataDisk.fillUntil(2 << 20);
+      runBackup(member, directory.resolve("full-data.zip")).requireFailure("Free some space");
+      assertThat(getStatus(member).disk().freeBytes()).isPositive();
+      assertThat(readLog(member)).doesNotContain("write_failed");
+    }
+  }
+
+  private static CommandRun runBackup(ManagedProcess node, Path output) {
+    return CommandRun.runMain(
+        "operator", "backup", "--dir", node.getFiles().directory(), "--output", output);
+  }
+
   private static List<String> listArchiveEntries(Path backup) throws IOException {
     try (ZipFile zip = new ZipFile(backup.toFile())) {
       return zip.stream().map(ZipEntry::getName).filter(name -> name.endsWith(".archive")).toList();

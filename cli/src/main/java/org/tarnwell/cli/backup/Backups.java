@@ -5,6 +5,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.storage.ArchiveLink;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.DiskBudget;
 import org.tarnwell.server.storage.StoreFiles;
 
 /** Writes the backup of a process that may be running. */
@@ -112,6 +114,9 @@ public final class Backups {
             admin == null
                 ? listStoppedData(content)
                 : listStore(temporary.createCheckpoint(admin, content.dataDirectory())));
+        if (admin != null && content.kind() == Restoration.Kind.NODE) {
+          requireOutputSpace(outputDirectory, content.dataDirectory(), sources.values(), admin);
+        }
         BackupArchive.writeArchive(
             archive, temporary.createPartialFile(outputDirectory), manifest, sources, checkSources);
       } catch (IOException | RuntimeException failure) {
@@ -127,6 +132,29 @@ public final class Backups {
           damage);
     }
     return new Written(archive.toString(), new JsonNumber(Files.size(archive)), passphrase != null);
+  }
+
+  /** A backup on one of the running node's volumes must leave the node its reserve. */
+  private static void requireOutputSpace(
+      Path outputDirectory, Path dataDirectory, Collection<Path> sources, AdminClient admin)
+      throws IOException, InterruptedException {
+    Path store = dataDirectory.resolve(DirectoryLock.STORE_DIRECTORY);
+    Path archiveDirectory = Objects.requireNonNullElse(ArchiveLink.findTarget(store), store);
+    Object device = DiskBudget.getDevice(outputDirectory);
+    if (!device.equals(DiskBudget.getDevice(store))
+        && !device.equals(DiskBudget.getDevice(archiveDirectory))) {
+      return;
+    }
+    long requiredBytes = admin.getStatus().disk().reserveBytes();
+    for (Path source : sources) {
+      requiredBytes += Files.size(source);
+    }
+    long freeBytes = DiskBudget.measureFreeBytes(outputDirectory);
+    if (freeBytes < requiredBytes) {
+      throw new CommandException(
+          "--output is on a volume of the node with free_bytes=%d, but the backup and the node's reserve need %d. No backup was written. Choose another volume."
+              .formatted(freeBytes, requiredBytes));
+    }
   }
 
   /** Only the process of a new network, before its first start, has no store to back up. */

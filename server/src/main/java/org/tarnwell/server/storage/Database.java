@@ -641,8 +641,11 @@ final class Database implements AutoCloseable {
     return byteCount;
   }
 
-  /** Writes a copy that opens as a store, between two batches. Large files are hard links. */
-  void createCheckpoint(Path target) throws IOException {
+  /**
+   * Writes a copy that opens as a store, between two batches. Large files are hard links. The copy
+   * counts as damaged until it has the log's records through syncedSequence.
+   */
+  void createCheckpoint(Path target, long syncedSequence) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
     } catch (RocksDBException exception) {
@@ -650,7 +653,8 @@ final class Database implements AutoCloseable {
     }
     archive.getFiles().linkFiles(target);
     bulk.getFiles().linkFiles(target);
-    SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME), readAppliedSequence());
+    SyncMarker.createFile(
+        target.resolve(SyncMarker.FILE_NAME), Math.max(syncedSequence, readAppliedSequence()));
   }
 
   @SuppressWarnings({"ArrayEquals", "ReferenceEquality"})

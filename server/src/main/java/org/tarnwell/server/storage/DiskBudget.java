@@ -1,5 +1,7 @@
 package org.tarnwell.server.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Objects;
@@ -30,17 +32,19 @@ public record DiskBudget(long workingBytes, long reserveBytes, long backfillMarg
   /** replacedBytes is the size of the stores that were moved aside. */
   static DiskBudget computeBudget(
       ResourceLimits limits, long storeBytes, long tableBytes, long replacedBytes) {
-    long compactionBytes =
-        Math.min(
-            tableBytes, ((long) limits.getMemtableMib() << 20) * RocksOptions.COMPACTION_MEMTABLES);
     long reserveBytes =
         Math.max(
             MIN_RESERVE_MEMTABLES * getMemtableBytes(limits),
             storeBytes / STORE_BYTES_PER_RESERVE_BYTE);
     return new DiskBudget(
-        WORKING_MEMTABLES * getMemtableBytes(limits) + compactionBytes,
+        WORKING_MEMTABLES * getMemtableBytes(limits) + getCompactionBytes(limits, tableBytes),
         reserveBytes,
         reserveBytes + replacedBytes / REPLACED_BYTES_PER_MARGIN_BYTE);
+  }
+
+  static long getCompactionBytes(ResourceLimits limits, long tableBytes) {
+    return Math.min(
+        tableBytes, ((long) limits.getMemtableMib() << 20) * RocksOptions.COMPACTION_MEMTABLES);
   }
 
   private static long getMemtableBytes(ResourceLimits limits) {
@@ -56,6 +60,11 @@ public record DiskBudget(long workingBytes, long reserveBytes, long backfillMarg
   public static long measureFreeBytes(Path directory) {
     long freeBytes = directory.toFile().getUsableSpace();
     return freeBytes > 0 || directory.toFile().getTotalSpace() > 0 ? freeBytes : Long.MAX_VALUE;
+  }
+
+  /** Returns a value that is equal for the directories of one volume. */
+  public static Object getDevice(Path directory) throws IOException {
+    return Files.getAttribute(directory, "unix:dev");
   }
 
   /** Returns the one of config's data and archive directories that has less free space. */

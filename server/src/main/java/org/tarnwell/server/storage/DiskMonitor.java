@@ -1,7 +1,6 @@
 package org.tarnwell.server.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -97,7 +96,7 @@ final class DiskMonitor {
     Database database = engine.getDatabase();
     Path linked = ArchiveLink.findTarget(directory);
     LongSupplier getFreeBytes = () -> DiskBudget.measureFreeBytes(directory);
-    if (linked == null || getDevice(linked).equals(getDevice(directory))) {
+    if (linked == null || DiskBudget.getDevice(linked).equals(DiskBudget.getDevice(directory))) {
       archiveSpace = null;
       volumes =
           List.of(
@@ -134,10 +133,6 @@ final class DiskMonitor {
 
   @Nullable VolumeSpace findArchiveSpace() {
     return archiveSpace == null ? null : archiveSpace.pollSample();
-  }
-
-  private static Object getDevice(Path directory) throws IOException {
-    return Files.getAttribute(directory, "unix:dev");
   }
 
   DiskLevel getLevel() {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -56,6 +57,25 @@ final class LogSegment {
     this.firstSequence = firstSequence;
     this.nextSequence = firstSequence;
     this.salt = salt;
+  }
+
+  /** Copies the first byteCount bytes to a new file of the same name in directory. */
+  void copyRecords(Path directory, long byteCount) throws IOException {
+    try (FileChannel copy =
+        FileChannel.open(
+            directory.resolve(file.path().getFileName()),
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.WRITE)) {
+      for (long offset = 0; offset < byteCount; ) {
+        long copiedBytes = file.channel().transferTo(offset, byteCount - offset, copy);
+        if (copiedBytes == 0) {
+          throw new EOFException("file=" + file.path() + " has no byte at offset=" + offset);
+        }
+        offset += copiedBytes;
+      }
+      copy.force(true);
+    }
+    DurableFiles.syncPath(directory);
   }
 
   /** Returns the bytes at extent, unchecked. */

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,12 +46,19 @@ final class StorageEngine implements AutoCloseable {
   /** Unlogged rows go to the flusher in buffers of this size. */
   private static final int UNLOGGED_BUFFER_BYTES = 2 << 20;
 
+  /** For a checkpoint's small files, and for the node's own writes meanwhile. */
+  private static final long CHECKPOINT_MARGIN_BYTES = 4 << 20;
+
+  /** The records through sequence, as the length of each segment that was then unflushed. */
+  private record LogPosition(long sequence, Map<LogSegment, Long> endOffsets) {}
+
   private interface IoTask {
     void runTask() throws IOException;
   }
 
   private final Database database;
   private final WriteAheadLog log;
+  private final ResourceLimits limits;
   private final long segmentBytes;
   private final Consumer<Throwable> failureListener;
 
@@ -86,6 +94,7 @@ final class StorageEngine implements AutoCloseable {
   /** Opens or creates the files; throws {@link CorruptStoreException} if synced data is damaged. */
   StorageEngine(Path directory, ResourceLimits limits, Consumer<Throwable> failureListener)
       throws IOException {
+    this.limits = limits;
     this.failureListener = failureListener;
     segmentBytes = Math.min(limits.getMemtableMib() * (1L << 20) / 2, MAX_SEGMENT_BYTES);
     database = Database.openWritable(directory, limits);
@@ -392,19 +401,67 @@ final class StorageEngine implements AutoCloseable {
     log.retireSegment(segment);
   }
 
-  /** Copies the store, with all earlier batches, to a new directory. */
+  /**
+   * Copies the store, with all earlier batches, to a new directory. A flush without space would
+   * fail the store, so on a full volume the copy takes the log's segments instead.
+   */
   CompletableFuture<Void> createCheckpoint(Path target) {
-    return CompletableFuture.runAsync(() -> runOrFail(this::sealSegment), writer)
-        .thenRunAsync(
-            () -> {
-              requireOpen();
-              try {
-                database.createCheckpoint(target);
-              } catch (IOException exception) {
-                throw new CompletionException(exception);
-              }
-            },
-            flusher);
+    return CompletableFuture.supplyAsync(this::hasSpaceForFlush, flusher)
+        .thenApplyAsync(this::syncLog, writer)
+        .thenAcceptAsync(position -> writeCheckpoint(target, position), flusher);
+  }
+
+  private boolean hasSpaceForFlush() {
+    requireOpen();
+    long workingBytes =
+        DiskBudget.computeBudget(limits, 0, database.getTableBytes(), 0).workingBytes();
+    try {
+      Path archiveDirectory = ArchiveLink.findTarget(database.getDirectory());
+      return DiskBudget.measureFreeBytes(database.getDirectory()) >= workingBytes
+          && (archiveDirectory == null
+              || DiskBudget.measureFreeBytes(archiveDirectory) >= workingBytes);
+    } catch (IOException exception) {
+      throw new CompletionException(exception);
+    }
+  }
+
+  private LogPosition syncLog(boolean isFlushed) {
+    runOrFail(isFlushed ? this::sealSegment : () -> appendBatch(Map.of(), true));
+    Map<LogSegment, Long> endOffsets = new HashMap<>();
+    segments.forEach(segment -> endOffsets.put(segment, segment.endOffset));
+    return new LogPosition(nextSequence - 1, endOffsets);
+  }
+
+  /** It runs on the flusher, so no segment is retired meanwhile. */
+  private void writeCheckpoint(Path target, LogPosition position) {
+    requireOpen();
+    Map<LogSegment, Long> unflushed = position.endOffsets();
+    unflushed.keySet().removeIf(segment -> segment.isRetired);
+    try {
+      requireCheckpointSpace(unflushed.values().stream().mapToLong(Long::longValue).sum());
+      database.createCheckpoint(target, position.sequence());
+      for (Map.Entry<LogSegment, Long> segment : unflushed.entrySet()) {
+        segment.getKey().copyRecords(target, segment.getValue());
+      }
+    } catch (IOException exception) {
+      throw new CompletionException(exception);
+    }
+  }
+
+  /** RocksDB first flushes its memtables, which can start a compaction. */
+  private void requireCheckpointSpace(long logBytes) throws IOException {
+    long memtableBytes = database.sumProperty("rocksdb.cur-size-all-mem-tables");
+    long requiredBytes =
+        CHECKPOINT_MARGIN_BYTES
+            + logBytes
+            + memtableBytes
+            + DiskBudget.getCompactionBytes(limits, database.getTableBytes() + memtableBytes);
+    long freeBytes = DiskBudget.measureFreeBytes(database.getDirectory());
+    if (freeBytes < requiredBytes) {
+      throw new IOException(
+          "the volume of store=%s has free_bytes=%d, and needs %d. Free some space, or stop the process and repeat the backup"
+              .formatted(database.getDirectory(), freeBytes, requiredBytes));
+    }
   }
 
   /** Deletes ledger's rows of {@link Table#LEDGER_TABLES}, those of all earlier batches too. */

@@ -67,7 +67,7 @@ class BulkFilesTest {
       commitWrites(database, Map.of(createPageKey(0, 1, 0), value, createPageKey(0, 2, 0), value));
       commitWrites(database, Map.of(createPageKey(0, 1, 1), value, createPageKey(1, 1, 0), value));
       assertThat(listFiles()).hasSize(3);
-      database.createCheckpoint(root.resolve("copy"));
+      database.createCheckpoint(root.resolve("copy"), 0);
       commitWrites(database, Map.of(createPageKey(0, 1, 0), Database.TOMBSTONE));
     }
     try (Database database = openDatabase()) {
