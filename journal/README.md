@@ -597,6 +597,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restored-backup-selects-discarded-branch](bugs/restored-backup-selects-discarded-branch.md): One node's backup returned a restored chain to a discarded branch
 - [restored-node-lacks-fencing-token](bugs/restored-node-lacks-fencing-token.md): Restored nodes let a chain on its former host fork
 - [restored-node-ready-without-ledgers](bugs/restored-node-ready-without-ledgers.md): A restored node is ready before it runs any ledger
+- [restored-node-reports-healthy](bugs/restored-node-reports-healthy.md): A restored node was ready, and called the last copy unneeded, while it loaded its states
 - [restored-operator-chain-outage](bugs/restored-operator-chain-outage.md): A restored operator loses its ledger during a chain outage
 - [result-file-keeps-paid-failure](bugs/result-file-keeps-paid-failure.md): An interrupted repeat left a paid row as failed in the result file
 - [retried-row-in-flight-across-repair](bugs/retried-row-in-flight-across-repair.md): A batch that retries a refunded row can pay it beside its repeat

@@ -543,7 +543,7 @@ public final class Node implements NodeEvents {
     if (pauses != null) {
       former.addAll(pauses.listStatuses());
     }
-    for (Replica replica : listRunningReplicas()) {
+    for (Replica replica : replicas.values()) {
       NodeStatus.ReplicaStatus status = replica.getStatus();
       (status.role() == NodeStatus.Role.FORMER ? former : current).add(status);
     }

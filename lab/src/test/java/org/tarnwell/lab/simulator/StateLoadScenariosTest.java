@@ -9,6 +9,7 @@ import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeStatus;
 
 /** A node's thread stays responsive although its state of ledger 0 takes over 5 s to load. */
 class StateLoadScenariosTest {
@@ -64,6 +65,25 @@ class StateLoadScenariosTest {
     assertThat(events).contains("replica_resumed");
     assertThat(maxDelayMicros).isLessThan(MAX_DELAY_MICROS);
     scenario.finishScenario();
+  }
+
+  /** Without this row, a restored node is ready and calls its replaced store unneeded. */
+  @Test
+  void statusShowsALoadingReplicaAsSyncingWithoutItsHistory() {
+    Scenario scenario = createScenario(5);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.world.getNode(5).setCpuCosts(SLOW_COSTS);
+    scenario.faults.fillDisk(5, DiskLevel.FULL, 0.1);
+    for (int step = 0; step < 350 && !events.contains("replica_resumed"); step++) {
+      scenario.simulation.runBlocks(0.01);
+    }
+
+    assertThat(scenario.world.getNode(5).findStatus().replicas())
+        .anyMatch(
+            replica ->
+                replica.ledger() == 0
+                    && replica.phase() == NodeStatus.Phase.SYNCING
+                    && replica.backfillHeight() > 0);
   }
 
   /** The members wrongly declare the operator lost, so the chain voids the last payment. */

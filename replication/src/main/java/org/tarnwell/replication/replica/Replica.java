@@ -432,6 +432,12 @@ public final class Replica {
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
+    if (isLoading()) {
+      return StatusReader.createLoadingStatus(
+          context.self(),
+          context.chain().listOpenEpochs(log.getLedgerId()).getFirst(),
+          log.getStorage().getState());
+    }
     return replacedStores.addMissingHeight(
         StatusReader.createStatus(
             context,

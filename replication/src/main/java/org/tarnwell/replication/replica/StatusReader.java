@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -118,19 +119,42 @@ final class StatusReader {
   static NodeStatus.ReplicaStatus createFormerStatus(
       EpochRecord epoch, LedgerLog.State stored, long quarantinedHeight) {
     return createStoredStatus(
-        epoch, NodeStatus.Role.FORMER, NodeStatus.Phase.SERVING, stored, quarantinedHeight);
+        epoch,
+        NodeStatus.Role.FORMER,
+        NodeStatus.Phase.SERVING,
+        stored,
+        quarantinedHeight > stored.headHeight() ? quarantinedHeight : stored.backfillHeight(),
+        null);
   }
 
   static NodeStatus.ReplicaStatus createPausedStatus(
       int self, EpochRecord epoch, LedgerLog.State stored) {
-    NodeStatus.Role role =
-        epoch.findSeat(self) == null ? NodeStatus.Role.NEWCOMER : NodeStatus.Role.MEMBER;
     return createStoredStatus(
         epoch,
-        epoch.operator() == self ? NodeStatus.Role.OPERATOR : role,
+        getRole(self, epoch),
         NodeStatus.Phase.PAUSED,
         stored,
-        0);
+        stored.backfillHeight(),
+        null);
+  }
+
+  /** Until its state is loaded, a replica cannot tell whether it lacks any update. */
+  static NodeStatus.ReplicaStatus createLoadingStatus(
+      int self, EpochRecord epoch, LedgerLog.State stored) {
+    return createStoredStatus(
+        epoch,
+        getRole(self, epoch),
+        NodeStatus.Phase.SYNCING,
+        stored,
+        Math.max(1, stored.headHeight()),
+        epoch.state() == EpochRecord.State.FROZEN ? Health.STALLED : Health.DEGRADED);
+  }
+
+  private static NodeStatus.Role getRole(int self, EpochRecord epoch) {
+    if (epoch.operator() == self) {
+      return NodeStatus.Role.OPERATOR;
+    }
+    return epoch.findSeat(self) == null ? NodeStatus.Role.NEWCOMER : NodeStatus.Role.MEMBER;
   }
 
   private static NodeStatus.ReplicaStatus createStoredStatus(
@@ -138,7 +162,8 @@ final class StatusReader {
       NodeStatus.Role role,
       NodeStatus.Phase phase,
       LedgerLog.State stored,
-      long quarantinedHeight) {
+      long backfillHeight,
+      @Nullable Health health) {
     return new NodeStatus.ReplicaStatus(
         epoch.ledger(),
         epoch.epoch(),
@@ -151,8 +176,8 @@ final class StatusReader {
         new Totals(0, 0, 0, 0, 0, 0, 0),
         0,
         0,
-        quarantinedHeight > stored.headHeight() ? quarantinedHeight : stored.backfillHeight(),
-        null,
+        backfillHeight,
+        health,
         Leadership.NO_LEADER,
         0,
         0,
