@@ -1,6 +1,7 @@
 package org.tarnwell.cli.audit;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -18,4 +19,10 @@ public interface AuditSource {
 
   /** Returns one node's unverified answer. */
   Answer callNode(OperatorRecord node, int ledger, Call call) throws IOException;
+
+  /**
+   * Waits before a stale head is read again. Returns false, at once, if every serving ledger would
+   * have committed within elapsed.
+   */
+  boolean waitForNewerHeads(Duration elapsed) throws IOException;
 }

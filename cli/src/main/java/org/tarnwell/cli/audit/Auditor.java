@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,11 +49,11 @@ public final class Auditor {
   private static final int THREAD_COUNT = 16;
   private static final String NO_HEAD_DETAIL =
       "no node served a valid head certificate of at least this height";
+  private static final String STALE_HEAD_DETAIL =
+      "conservation between the ledgers cannot be decided now: this head is older than the other ledgers' heads, and has not advanced. Repeat the audit once the ledger serves";
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
-  /**
-   * How many comparisons must all show value created or destroyed, since a reading can be stale.
-   */
+  /** How many comparisons may fail because a reading lacks its total of credits. */
   private static final int CONSERVATION_ROUNDS = 3;
 
   private record NodeHead(
@@ -144,17 +145,17 @@ public final class Auditor {
   private void checkConservation(Map<Integer, Reading> firstHeads, long auditedHeight)
       throws IOException {
     Map<Integer, Reading> heads = firstHeads;
-    Finding finding = null;
-    for (int round = 0; round < CONSERVATION_ROUNDS && !hasUnavailableLedger(); round++) {
+    for (int round = 1; !hasUnavailableLedger(); round++) {
       Map<Integer, Reading> laterHeads = readCertifiedHeads(chain.listLedgers());
-      finding = compareReadings(heads, laterHeads, auditedHeight);
-      if (finding == null) {
+      try {
+        compareReadings(heads, new HashMap<>(laterHeads), auditedHeight);
         return;
+      } catch (FindingException exception) {
+        if (round == CONSERVATION_ROUNDS) {
+          throw exception;
+        }
       }
       heads = laterHeads;
-    }
-    if (finding != null && !hasUnavailableLedger()) {
-      findings.add(finding);
     }
   }
 
@@ -162,30 +163,38 @@ public final class Auditor {
     return findings.stream().anyMatch(finding -> finding.check() == Check.UNAVAILABLE);
   }
 
-  private @Nullable Finding compareReadings(
-      Map<Integer, Reading> heads, Map<Integer, Reading> laterHeads, long auditedHeight) {
-    long excess;
-    try {
-      excess = TransferBounds.computeExcess(heads, laterHeads);
-    } catch (FindingException exception) {
-      return exception.getFinding();
-    }
-    if (excess == 0) {
-      return null;
-    }
-    for (Reading reading : laterHeads.values()) {
-      int ledger = reading.header().ledger();
-      long baseHeight = chain.getCheckpointHeight(ledger);
-      if (reading.header().height() < baseHeight) {
-        // The updates up to that base may hold the missing debits or credits.
-        return new Finding(Check.UNAVAILABLE, ledger, baseHeight, NO_HEAD_DETAIL);
+  /**
+   * An excess is certain only once no head in laterHeads is stale. It reads only the stale ones
+   * again, since further payments of the others would widen the bounds.
+   */
+  private void compareReadings(
+      Map<Integer, Reading> heads, Map<Integer, Reading> laterHeads, long auditedHeight)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    while (!hasUnavailableLedger()) {
+      long excess = TransferBounds.computeExcess(heads, laterHeads);
+      if (excess == 0) {
+        return;
+      }
+      Map<Integer, Reading> staleHeads = TransferBounds.findStaleReadings(heads, laterHeads);
+      if (staleHeads.isEmpty()) {
+        String detail = "the ledgers' credits differ from their debits by at least " + excess;
+        findings.add(new Finding(Check.CONSERVATION, null, auditedHeight, detail));
+        return;
+      }
+      if (source.waitForNewerHeads(Duration.ofNanos(System.nanoTime() - startNanos))) {
+        laterHeads.putAll(
+            readCertifiedHeads(
+                chain.listLedgers().stream()
+                    .filter(ledger -> staleHeads.containsKey(ledger.id()))
+                    .toList()));
+      } else {
+        staleHeads.forEach(
+            (id, head) ->
+                findings.add(
+                    new Finding(Check.UNAVAILABLE, id, head.header().height(), STALE_HEAD_DETAIL)));
       }
     }
-    return new Finding(
-        Check.CONSERVATION,
-        null,
-        auditedHeight,
-        "the ledgers' credits differ from their debits by at least " + excess);
   }
 
   /**

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.crypto.Signer;
 /** Reads a running network through its HTTP API. */
 public final class HttpAuditSource implements AuditSource {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final int MIN_HEAD_TIMEOUT_MS = 10_000;
   private static final int MAX_OVERLOAD_ATTEMPTS = 40;
   private static final int MAX_FAILURE_ATTEMPTS = 2;
 
@@ -68,11 +69,25 @@ public final class HttpAuditSource implements AuditSource {
           || attempt >= getMaxAttempts(problem.code())) {
         return answer;
       }
-      try {
-        Thread.sleep(RETRY_DELAY);
-      } catch (InterruptedException exception) {
-        throw convertInterruption(exception);
-      }
+      waitBeforeRetry();
+    }
+  }
+
+  /** An idle ledger commits about three times per block. */
+  @Override
+  public boolean waitForNewerHeads(Duration elapsed) throws IOException {
+    if (elapsed.toMillis() > Math.max(MIN_HEAD_TIMEOUT_MS, client.getNetwork().blockIntervalMs())) {
+      return false;
+    }
+    waitBeforeRetry();
+    return true;
+  }
+
+  private static void waitBeforeRetry() throws IOException {
+    try {
+      Thread.sleep(RETRY_DELAY);
+    } catch (InterruptedException exception) {
+      throw convertInterruption(exception);
     }
   }
 

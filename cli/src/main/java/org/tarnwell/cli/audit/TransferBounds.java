@@ -1,6 +1,7 @@
 package org.tarnwell.cli.audit;
 
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.protocol.update.Header;
@@ -19,8 +20,8 @@ final class TransferBounds {
   private TransferBounds() {}
 
   /**
-   * Returns the value certainly created (positive) or destroyed (negative), or else 0. A ledger
-   * without an earlier reading has opened since.
+   * Returns the value created (positive) or destroyed (negative), or else 0. The value is certain
+   * if {@link #findStaleReadings} finds none. A ledger without an earlier reading has opened since.
    *
    * @throws FindingException if a ledger has advanced, and a reading lacks its credits
    */
@@ -39,6 +40,22 @@ final class TransferBounds {
       unacknowledged += (earlier == null ? 0 : getNetCredits(earlier.header().totals())) + credited;
     }
     return created > 0 ? created : Math.min(0, unacknowledged);
+  }
+
+  /**
+   * Returns the readings that may lack a debit or credit on which earlierReadings depend. A
+   * delivery is never older than its proof, so a header that is newer than all of those lacks none.
+   */
+  static Map<Integer, Reading> findStaleReadings(
+      Map<Integer, Reading> earlierReadings, Map<Integer, Reading> readings) {
+    long newestMillis =
+        earlierReadings.values().stream()
+            .mapToLong(reading -> reading.header().timeMillis())
+            .max()
+            .orElse(0);
+    return readings.entrySet().stream()
+        .filter(entry -> entry.getValue().header().timeMillis() <= newestMillis)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private static long computeCreditsBetween(@Nullable Reading earlier, Reading later) {

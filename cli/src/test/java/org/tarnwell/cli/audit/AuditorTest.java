@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +87,11 @@ final class AuditorTest {
           @Override
           public Answer callNode(OperatorRecord node, int ledger, Call call) throws IOException {
             return nodes.callNode(node, ledger, call);
+          }
+
+          @Override
+          public boolean waitForNewerHeads(Duration elapsed) {
+            return network.waitForNewerHeads(elapsed);
           }
         };
     return new Auditor(source, network.verifier, network.chainSigner.getPublicKey(), _ -> {})
@@ -308,6 +314,55 @@ final class AuditorTest {
     assertThat(report.findings())
         .extracting(Finding::check)
         .isEqualTo(hasDebit ? List.of(Check.UNAVAILABLE) : List.of());
+  }
+
+  /** The nodes of ledger 0 lack the certificate of a credited debit in their first readings. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keylessAuditReportsNoCreatedValueForAStaleHead(boolean isStalled) throws IOException {
+    replays = false;
+    Answer staleHead = network.callNode(null, 0, new Call.GetTotals());
+    network.transferAmount(0, 1, 5);
+    AtomicLong callCount = new AtomicLong();
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) ->
+                ledger == 0
+                        && (isStalled
+                            || callCount.incrementAndGet() <= 4 * MemoryNetwork.LEDGER_COUNT)
+                    ? staleHead
+                    : network.callNode(node, ledger, call));
+
+    assertThat(report.findings())
+        .extracting(Finding::check, Finding::ledger)
+        .isEqualTo(isStalled ? List.of(tuple(Check.UNAVAILABLE, 0)) : List.of());
+  }
+
+  /** Ledgers 2 and 3 move more than the created value while the audit waits for the idle ones. */
+  @Test
+  void keylessAuditFindsCreatedValueBesidePaymentsDuringItsWait() throws IOException {
+    replays = false;
+    network.transferAmount(0, 1, 500);
+    network.truncateHistory(0, 2);
+    AtomicLong callCount = new AtomicLong();
+    int callsPerReading = MemoryNetwork.LEDGER_COUNT * MemoryNetwork.LEDGER_COUNT;
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> {
+              synchronized (network) {
+                long callIndex = callCount.getAndIncrement();
+                if (callIndex == callsPerReading) {
+                  network.transferAmount(2, 3, 5);
+                } else if (callIndex == 2 * callsPerReading) {
+                  network.transferAmount(2, 3, 1000);
+                }
+                return network.callNode(node, ledger, call);
+              }
+            });
+
+    assertOnlyFinding(report, Check.CONSERVATION, null, 1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.tarnwell.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,7 @@ final class MemoryNetwork implements AuditSource {
 
   private static final Hash NETWORK_ID = Hashing.hashBytes(new byte[1]);
   private static final int PAGE_SIZE = 3;
+  private static final int MAX_WAIT_COUNT = 5;
 
   final Verifier verifier = new Verifier(Ed25519.SCHEME, NETWORK_ID);
   final Signer chainSigner = createSigner(100);
@@ -82,6 +84,7 @@ final class MemoryNetwork implements AuditSource {
   final List<List<Update>> histories = new ArrayList<>();
   final Chain chain;
   private final Map<Integer, Signer> signers = new HashMap<>();
+  private int waitCount;
   private long requestCount;
   private long timeMillis = 1000;
 
@@ -365,6 +368,13 @@ final class MemoryNetwork implements AuditSource {
                 .map(update -> isTrimmed ? update.trimEvidence() : update)
                 .toList())
         : new Answer.Head(certifyHead(ledger));
+  }
+
+  /** Each idle ledger commits an empty update. */
+  @Override
+  public synchronized boolean waitForNewerHeads(Duration elapsed) {
+    IntStream.range(0, LEDGER_COUNT).forEach(this::saveUpdate);
+    return ++waitCount < MAX_WAIT_COUNT;
   }
 
   /** The chain's records, with the vault events of its blocks. */
