@@ -6,7 +6,7 @@ import { GrantReader } from "./grant-reader.js";
 import { computeScope, deriveScopedId, type OpenGrant } from "./grants.js";
 import { HistoryReader } from "./history-reader.js";
 import { createRequestId, listAliases, parseId } from "./ids.js";
-import { readReplacedKeys } from "./key-successions.js";
+import { readSuccession } from "./key-successions.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import {
@@ -88,7 +88,7 @@ export class Grantee {
   }
 
   /**
-   * Returns a Grantee in the scope of the replaced key whose grant is open or has applied `id`, or
+   * Returns a Grantee in the scope of the replaced key whose grant is open or has decided `id`, or
    * else this one. The other methods do that by themselves, after a call that finds no grant.
    */
   resolveKey({ id, ...options }: CallOptions & { id?: string } = {}): Promise<Grantee> {
@@ -230,20 +230,22 @@ export class Grantee {
   /** Until the payer's ledger has the notice of a rotation, its no_grant says nothing about the replaced keys' grants. */
   async #listReplacedKeys(id: string | undefined, signal: AbortSignal): Promise<string[]> {
     const query = { ledger: this.#key.ledger, key: this.#key, waits: false };
-    const keys = await readReplacedKeys(this.client, query, signal);
+    const keys = (await readSuccession(this.client, query, signal))?.replacedKeys ?? [];
     if (keys.length > 0 || !this.#rotatedKey || (await this.#isGrantScope(id, signal))) return keys;
     const { detail } = await new Wallet(this.client, this.#rotatedKey).announceKey({ signal });
-    const announcedKeys = await readReplacedKeys(this.client, query, signal);
-    if (announcedKeys.length === 0) throw new ProblemError("unavailable", `${detail}`);
-    return announcedKeys;
+    const succession = await readSuccession(this.client, query, signal);
+    if (!succession) throw new ProblemError("unavailable", `${detail}`);
+    return succession.replacedKeys;
   }
 
-  /** A rejection proves nothing, since any key can save one in a scope of its own. */
+  /** Any key can save no_grant or expired in a scope of its own. Other outcomes need the grant. */
   async #isGrantScope(id: string | undefined, signal: AbortSignal): Promise<boolean> {
     if (await this.#readOwnGrant(signal)) return true;
     const outcome =
       id && (await findEquivalentOutcome(this.#outcomes, this.#deriveIds(id), "current", signal));
-    return outcome ? outcome.proof.result.kind !== "rejection" : false;
+    if (!outcome) return false;
+    const { result } = outcome.proof;
+    return result.kind !== "rejection" || !["no_grant", "expired"].includes(result.reason);
   }
 
   #readOwnGrant(signal: AbortSignal): Promise<OpenGrant | undefined> {

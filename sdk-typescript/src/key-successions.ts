@@ -1,24 +1,24 @@
 // What a ledger knows of a wallet's replaced signing keys (docs/grants.md, "A payee's new key").
 import { createCredentialSource } from "./credentials.js";
 import { hasProblemCode, requireProof } from "./errors.js";
-import { getPublicKey, type WalletKey } from "./keys.js";
+import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
-import type { Action } from "./schema.generated.js";
+import type { Action, Result_KeySuccession } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 
 /** A ledger that is down must not delay a recovery. A queued notice still reaches it later. */
 const MAX_WAIT_MS = 10_000;
 
 /**
- * Returns the keys that `key` has succeeded on `ledger`. With `waits` it retries until there are
- * some; otherwise a majority of the members confirms that there are none.
+ * Returns the succession to `key` on `ledger`. With `waits` it retries until there is one;
+ * otherwise a majority of the members confirms that there is none.
  */
-export async function readReplacedKeys(
+export async function readSuccession(
   client: NetworkClient,
   { ledger, key, waits }: { ledger: number; key: WalletKey; waits: boolean },
   signal: AbortSignal,
-): Promise<string[]> {
+): Promise<Result_KeySuccession | undefined> {
   const publicKey = getPublicKey(key);
   try {
     const { proof } = await client.dispatcher.sendUntilVerified(
@@ -38,9 +38,9 @@ export async function readReplacedKeys(
       },
       signal,
     );
-    return proof.result.kind === "key_succession" ? [...proof.result.replacedKeys] : [];
+    return proof.result.kind === "key_succession" ? proof.result : undefined;
   } catch (error) {
-    if (hasProblemCode(error, "not_found")) return [];
+    if (hasProblemCode(error, "not_found")) return undefined;
     throw error;
   }
 }
@@ -53,13 +53,21 @@ export async function announceToLedgers(
   { timeoutMs = MAX_WAIT_MS, ...remainder }: CallOptions,
 ): Promise<string | undefined> {
   const options = { ...remainder, timeoutMs: Math.min(timeoutMs, MAX_WAIT_MS) };
-  const announceTo = (ledger: number) =>
+  const sendNotice = (ledger: number) =>
     runWithOptions(options, async (signal) => {
       const { status } = await sendAction({ kind: "announce_key", ledger }, signal);
       if (status !== "completed") return false;
-      await readReplacedKeys(client, { ledger, key, waits: true }, signal);
+      await readSuccession(client, { ledger, key, waits: true }, signal);
       return true;
     }).catch(() => false);
+  // A ledger may have the succession from an earlier call, while the quota refuses this call's notice.
+  const hasSuccession = (ledger: number) =>
+    runWithOptions(options, async (signal) => {
+      const succession = await readSuccession(client, { ledger, key, waits: false }, signal);
+      return succession?.wallet === getKeyAddress(key);
+    }).catch(() => false);
+  const announceTo = async (ledger: number) =>
+    (await Promise.all([sendNotice(ledger), hasSuccession(ledger)])).includes(true);
   // The wallet's own ledger does not depend on the chain.
   const ownAnnouncement = announceTo(key.ledger);
   const ledgerCount = await client.chain.fetchLedgerCount(options).catch(() => undefined);

@@ -29,6 +29,7 @@ import {
 } from "../src/index.js";
 import { readKeyFile, writeKeyFile } from "../src/node.js";
 import { Cluster, runTarnwell, waitUntil } from "./cluster.js";
+import { expectFailure } from "./expected-failure.js";
 
 const cluster = new Cluster();
 let client: NetworkClient;
@@ -292,6 +293,51 @@ test("a payee's new key that nobody has announced gets the outcome of the replac
   await new Wallet(client, recoveryKey).rotateKey(getKeyInfo(key));
   const repeat = new Grantee(client, key, grant).sendPayment(charge);
   assert.equal(await getSummary(repeat), "completed repeat");
+});
+
+test("a payee's new key gets the rejection of the replaced key's charge after the grant has ended", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const shop = await createFundedWallet(2);
+  const to = shop.wallet.address;
+  const { id: grantId } = await wallet.createGrant({ key: shop.wallet.publicKey, to, limit: 50n });
+  const grant = { payer: wallet.address, grantId };
+  const charge = { id: createRequestId(), to, amount: 100n };
+  await new Grantee(client, shop.key, grant).sendPayment(charge);
+  const key = createKeyForWallet(to, "signing");
+  await shop.wallet.rotateKey(key);
+  const grantee = new Grantee(client, key, grant);
+  assert.equal(await getSummary(grantee.releaseGrant()), "completed");
+  assert.match(await getSummary(grantee.getStatus(charge.id)), /^rejected limit_exceeded/);
+  assert.match(await getSummary(grantee.sendPayment(charge)), /^rejected limit_exceeded/);
+});
+
+test("a repeated rotation counts earlier confirmations although its own notices are refused", async () => {
+  const shop = await createFundedWallet(2);
+  const key = createKeyForWallet(shop.wallet.address, "signing");
+  assert.equal(await getSummary(shop.wallet.rotateKey(key)), "completed");
+  const refusingClient = cluster.createClient({
+    async fetch(url, init) {
+      if (!`${init?.body}`.includes('"announce_key"')) return fetch(url, init);
+      const problem = { type: "urn:tarnwell:problem:malformed", code: "malformed", detail: "" };
+      return Response.json(problem, { status: 400 });
+    },
+  });
+  assert.deepEqual(await new Wallet(refusingClient, key).announceKey({ timeoutMs: 5000 }), {});
+});
+
+test("the repeat of a capture that adds isFinal is a conflict after the hold's release too", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const [key, to] = [createGrantKey(wallet.address), treasury.address];
+  await wallet.createHold({ key, to, amount: 500n, lifetimeSeconds: 3600 });
+  const hold = new Grantee(client, key);
+  const capture = { id: createRequestId(), to, amount: 100n };
+  assert.equal(await getSummary(hold.captureHold(capture)), "completed");
+  assert.equal(await getSummary(hold.releaseGrant()), "completed");
+  const repeat = await hold.captureHold({ ...capture, isFinal: true }).catch((error) => error);
+  assert.equal(await wallet.getBalance(), 900n - fee);
+  await expectFailure("final-repeat-after-release", () =>
+    assert.ok(repeat instanceof ConflictError),
+  );
 });
 
 test("a split debits all of its rows or none", async () => {

@@ -316,6 +316,15 @@ class GrantsIT {
     CommandRun repeatAsFinal = captureHold(oldKey, holdId, firstId, true);
     assertThat(repeatAsFinal.exitCode()).isNotZero();
     assertThat(repeatAsFinal.toString()).contains("the hold is still open");
+    UUID rejectedId = UUID.randomUUID();
+    List<Object> rejectedOptions =
+        List.of("--payer", payerAddress, "--hold", holdId, "--id", rejectedId);
+    cluster
+        .runWallet(
+            "hold capture",
+            oldKey,
+            Stream.concat(rejectedOptions.stream(), Stream.of("--amount", 99)).toArray())
+        .requireFailure("limit_exceeded");
 
     cluster
         .runWallet("recover", directory.resolve("platform.key.recovery"), "--output", newKey)
@@ -329,6 +338,7 @@ class GrantsIT {
     cluster
         .runWallet("status", newKey, "--payer", payerAddress, "--hold", holdId, "--id", firstId)
         .requireSuccess();
+    cluster.runWallet("status", newKey, rejectedOptions.toArray()).requireFailure("limit_exceeded");
     assertThat(cluster.getBalance(newKey)).isEqualTo("20");
 
     // A plain request announces nothing.

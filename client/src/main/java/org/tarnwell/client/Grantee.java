@@ -83,7 +83,7 @@ public final class Grantee {
   }
 
   /**
-   * Returns a Grantee in the scope of the replaced key whose grant is open or has applied one of
+   * Returns a Grantee in the scope of the replaced key whose grant is open or has decided one of
    * ids, or else this one. The other methods do that by themselves, after a call that finds no
    * grant.
    */
@@ -318,14 +318,16 @@ public final class Grantee {
             .readSuccession(getPayer().ledger(), payer.getSigner(), false, deadlineNs));
   }
 
-  /** A rejection proves nothing, since any key can save one in a scope of its own. */
+  /** Any key can save NO_GRANT or EXPIRED in a scope of its own. Other outcomes need the grant. */
   private boolean isGrantScope(List<UUID> ids, long deadlineNs) throws InterruptedException {
     if (Scheduler.awaitResult(readOwnGrant(deadlineNs)).isPresent()) {
       return true;
     }
     for (UUID id : ids) {
       Result outcome = Scheduler.awaitResult(findOwnOutcome(id, deadlineNs)).orElse(null);
-      if (outcome != null && !(outcome instanceof Result.Rejection)) {
+      if (outcome instanceof Result.Rejection rejection
+          ? rejection.reason() != Reason.NO_GRANT && rejection.reason() != Reason.EXPIRED
+          : outcome != null) {
         return true;
       }
     }

@@ -61,9 +61,18 @@ record KeyAnnouncer(NetworkClient client, WalletReader reader, Signer signer) {
     }
   }
 
-  /** Completes with whether ledger has proven the succession. */
+  /**
+   * Completes with whether ledger has proven the succession. The ledger may have it from an earlier
+   * call, while the quota refuses this call's notice.
+   */
   private CompletableFuture<Boolean> announceTo(RequestSender sender, int ledger) {
     long deadlineNs = computeDeadlineNs();
+    CompletableFuture<Boolean> earlierConfirmation =
+        client
+            .getGrantReader()
+            .readSuccession(ledger, signer, false, deadlineNs)
+            .thenApply(found -> found.isPresent() && found.get().wallet().equals(reader.address()))
+            .exceptionally(_ -> false);
     return sender
         .sendWithWork(new Action.AnnounceKey(ledger), deadlineNs)
         .thenCompose(
@@ -74,7 +83,8 @@ record KeyAnnouncer(NetworkClient client, WalletReader reader, Signer signer) {
                         .readSuccession(ledger, signer, true, deadlineNs)
                         .thenApply(Optional::isPresent)
                     : CompletableFuture.completedFuture(false))
-        .exceptionally(_ -> false);
+        .exceptionally(_ -> false)
+        .thenCombine(earlierConfirmation, Boolean::logicalOr);
   }
 
   private long computeDeadlineNs() {

@@ -269,11 +269,15 @@ public final class Ledger {
 
   /** Returns what {@link UpdateBuilder#addEntry} would answer at the current chain height. */
   public Admission checkRequest(SignedRequest signed, ChainReader chain) {
+    return createRules(chain)
+        .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
+  }
+
+  private RequestRules createRules(ChainReader chain) {
     LedgerRecord record = Objects.requireNonNull(chain.findLedger(state.ledgerId));
     EpochRecord epoch =
         Objects.requireNonNull(chain.findEpoch(state.ledgerId, record.currentEpoch()));
-    return new RequestRules(state, chain, record, epoch)
-        .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
+    return new RequestRules(state, chain, record, epoch);
   }
 
   /**
@@ -285,7 +289,7 @@ public final class Ledger {
     if (admission != Admission.APPLIED) {
       return admission;
     }
-    if (state.quotas.isContended(signed)) {
+    if (state.quotas.isContended(signed) && createRules(chain).findNoticeSlot(signed) == null) {
       return Admission.RATIONED;
     }
     return RequestRules.countCreditsAfter(state, signed.request()) + LedgerLimits.MAX_UPDATE_WEIGHT

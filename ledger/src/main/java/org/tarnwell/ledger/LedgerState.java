@@ -163,7 +163,8 @@ final class LedgerState {
   /** Returns the most fingerprints that request adds, beside those of its quota. */
   int countFingerprints(Request request) {
     boolean replacesKey = hasFormatFourRules() && request.action() instanceof Action.SetSigningKey;
-    return 1 + request.listRows().size() + (replacesKey ? 1 : 0);
+    int keyCount = 1 + (hasFormatFiveRules() ? NoticeSlots.INSTALLATION_FINGERPRINTS : 0);
+    return 1 + request.listRows().size() + (replacesKey ? keyCount : 0);
   }
 
   /** Marks the id of request, which has fingerprint, as used. */

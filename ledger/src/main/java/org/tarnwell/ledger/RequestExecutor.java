@@ -36,7 +36,11 @@ final class RequestExecutor {
   void executeRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request().removeNonce();
     Reason reason = context.rules.findRejection(signed);
-    if (state.quotas.isUnpaidRejection(request, reason) || state.quotas.isUnpaidChange(request)) {
+    UUID noticeSlot = context.rules.findNoticeSlot(signed);
+    if (noticeSlot != null) {
+      state.addFingerprint(noticeSlot);
+    } else if (state.quotas.isUnpaidRejection(request, reason)
+        || state.quotas.isUnpaidChange(request)) {
       state.quotas.chargeResults(signed, request.getWeight());
     } else if (request.action() instanceof Action.MultiTransfer) {
       chargeRows(signed);
@@ -242,8 +246,9 @@ final class RequestExecutor {
       ReplacedKeys.recordReplacement(state, request.wallet().key(), keys.signingKey());
     }
     if (change instanceof Action.SetSigningKey) {
-      GrantExecutor.onSigningKeySet(
-          state, walletIndex, signed.getSigner().equals(keys.recoveryKey()));
+      boolean isRecovery = signed.getSigner().equals(keys.recoveryKey());
+      GrantExecutor.onSigningKeySet(state, walletIndex, isRecovery);
+      NoticeSlots.recordInstallation(state, request.wallet().key(), key, isRecovery);
     }
     WalletKeys newKeys =
         switch (change) {

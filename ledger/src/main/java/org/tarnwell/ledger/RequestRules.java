@@ -268,12 +268,21 @@ final class RequestRules {
     return unpaidCount;
   }
 
+  /** A rejected request gets no slot, since it can name any ledger. */
+  @Nullable UUID findNoticeSlot(SignedRequest signed) {
+    UUID slot = NoticeSlots.findFreeSlot(state, signed);
+    return slot != null && findRejection(signed) == null ? slot : null;
+  }
+
   private boolean isWithinQuotas(SignedRequest signed, UUID fingerprint) {
     Quotas quotas = state.quotas;
     if (quotas.hasFreeResults(signed.request().getWeight()) && quotas.hasFreeWallet()) {
       return true;
     }
     Action action = signed.request().action();
+    if (findNoticeSlot(signed) != null) {
+      return true;
+    }
     if (quotas.isUnpaidChange(signed.request())
         || quotas.isUnpaidRejection(signed.request(), findRejection(signed))) {
       return quotas.canStoreResults(signed, fingerprint, signed.request().getWeight());

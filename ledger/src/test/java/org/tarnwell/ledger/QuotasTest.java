@@ -119,6 +119,61 @@ final class QuotasTest {
     assertThat(floodLedger(100, _ -> createFreeRequest(overdraft))).isBetween(16, 19);
   }
 
+  /** Offers 100 equal announcements, and returns how many were saved. */
+  private int floodWithNotices(Address wallet, PublicKey key, int peer) {
+    return floodLedger(100, _ -> ledger.createRequest(wallet, key, new Action.AnnounceKey(peer)));
+  }
+
+  /** Uses up the shared results, the slots of the wallet's signing key, and the block's work. */
+  private void useUpQuotas(Address wallet, PublicKey key) {
+    floodLedger(Quotas.FREE_RESULTS + 2000, _ -> ledger.createRequest(wallet, key, overdraft));
+    for (int bitCount = 0; bitCount <= 16; bitCount += Quotas.WORK_STEP_BITS) {
+      Address sender = ledger.getAddress(nextWalletIndex++);
+      UUID id = RequestWork.findId(sender.key(), new UUID(1, 0), bitCount);
+      ledger.offerEntry(
+          TestLedger.wrapRequest(new Request(sender, id, chain.getHeight(), overdraft)));
+    }
+  }
+
+  @Test
+  void recoveredKeyAnnouncesItselfOncePerLedgerWithoutQuota() {
+    new TestLedger(1, chain, 1, 1000, 200);
+    PublicKey recovery = TestChain.createKey("recovery");
+    PublicKey thief = TestChain.createKey("thief");
+    ledger.applyEntries(ledger.createRequest(funded, new Action.SetRecoveryKey(recovery)));
+    ledger.applyEntries(ledger.createRequest(funded, new Action.SetSigningKey(thief)));
+    useUpQuotas(funded, thief);
+    assertThat(floodWithNotices(funded, thief, 1)).isOne();
+
+    for (int index = 0; index <= NoticeSlots.MAX_RECOVERIES; index++) {
+      PublicKey key = TestChain.createKey("recovered " + index);
+      ledger.applyEntries(ledger.createRequest(funded, recovery, new Action.SetSigningKey(key)));
+      ledger.restoreMember();
+      boolean hasSlots = index < NoticeSlots.MAX_RECOVERIES;
+      SignedRequest notice = ledger.createRequest(funded, key, new Action.AnnounceKey(1)).request();
+      assertThat(ledger.member.checkEscalation(notice, chain))
+          .isEqualTo(hasSlots ? Admission.APPLIED : Admission.RATIONED);
+      assertThat(floodWithNotices(funded, key, 0)).isEqualTo(hasSlots ? 1 : 0);
+      assertThat(floodWithNotices(funded, key, 1)).isEqualTo(hasSlots ? 1 : 0);
+      assertThat(floodWithNotices(funded, key, 99)).as("unknown ledger").isZero();
+    }
+  }
+
+  @Test
+  void secondRotationAndUnfundedWalletGetNoNoticeSlots() {
+    PublicKey first = TestChain.createKey("first");
+    PublicKey second = TestChain.createKey("second");
+    Address unfunded = ledger.getAddress(500);
+    ledger.applyEntries(ledger.createRequest(unfunded, new Action.Open()));
+    ledger.applyEntries(ledger.createRequest(unfunded, new Action.SetSigningKey(first)));
+    ledger.applyEntries(ledger.createRequest(funded, new Action.SetSigningKey(first)));
+    ledger.applyEntries(ledger.createRequest(funded, first, new Action.SetSigningKey(second)));
+    useUpQuotas(funded, second);
+
+    assertThat(floodWithNotices(unfunded, first, 0)).isZero();
+    assertThat(floodWithNotices(funded, second, 0)).isZero();
+  }
+
   /** The SDKs search for at most 24 bits. The counters are precomputed, at 2^24 hashes each. */
   @Test
   void enrollmentOpensAWalletDuringAFloodWithWork() {
