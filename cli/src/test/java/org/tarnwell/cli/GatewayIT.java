@@ -229,6 +229,28 @@ class GatewayIT {
   }
 
   @Test
+  void historyNamesThePaidRequest() throws Exception {
+    openWallet(0, "shop");
+    String uri =
+        cluster
+            .runWallet("request", exportKey("0.shop"), "--amount", 5)
+            .requireSuccess()
+            .getString("uri");
+    fundWallet(openWallet(1, "customer").getField("address"), 100);
+    String requestId =
+        cluster
+            .runWallet("pay", exportKey("1.customer"), "--request", uri)
+            .requireSuccess()
+            .getString("id");
+
+    Map<?, ?> history = sendGet("wallets/0.shop/history").body();
+
+    assertThat(((Map<?, ?>) ((List<?>) history.get("entries")).getLast()).get("request"))
+        .isEqualTo(requestId);
+    assertThat(history.get("warning")).isNull();
+  }
+
+  @Test
   void keyAppliesOnceAndRefusesAnotherBody() throws Exception {
     String payer = openWallet(0, "payer").getField("address");
     String payee = openWallet(1, "payee").getField("address");

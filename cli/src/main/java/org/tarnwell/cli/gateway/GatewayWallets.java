@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.gateway.Messages.GrantInfo;
 import org.tarnwell.cli.gateway.Messages.History;
@@ -13,6 +15,7 @@ import org.tarnwell.cli.gateway.Messages.NewWallet;
 import org.tarnwell.cli.gateway.Messages.WalletInfo;
 import org.tarnwell.cli.gateway.Operation.Input;
 import org.tarnwell.cli.wallet.HistoryRow;
+import org.tarnwell.cli.wallet.PaidRequests;
 import org.tarnwell.cli.wallet.StatementDocument;
 import org.tarnwell.client.GrantsView;
 import org.tarnwell.client.NetworkClient;
@@ -139,8 +142,13 @@ final class GatewayWallets {
   }
 
   History readHistory(Input input) {
-    WalletView page = getWallet(input).getHistory(parseAfter(input), parseLimit(input)).join();
-    return new History(page.entries().stream().map(HistoryRow::createRow).toList(), page.hasMore());
+    Wallet wallet = getWallet(input);
+    WalletView page = wallet.getHistory(parseAfter(input), parseLimit(input)).join();
+    AtomicReference<@Nullable String> warning = new AtomicReference<>();
+    List<HistoryRow> rows =
+        new PaidRequests(client, wallet.getAddress().ledger(), warning::set)
+            .createRows(page.entries());
+    return new History(rows, page.hasMore(), warning.get());
   }
 
   StatementDocument readStatement(Input input) {

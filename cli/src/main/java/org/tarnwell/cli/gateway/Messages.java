@@ -114,7 +114,8 @@ final class Messages {
   record PaymentOutcome(
       UUID id, FinalStatus status, @Nullable Reason reason, long amount, long fee) {}
 
-  record History(List<HistoryRow> entries, boolean hasMore) {}
+  /** warning is null unless an entry may lack its request. */
+  record History(List<HistoryRow> entries, boolean hasMore, @Nullable String warning) {}
 
   /** The payload of a webhook, in the form that Standard Webhooks recommends. */
   record Event(String id, String type, @Nullable String timestamp, EventData data) {

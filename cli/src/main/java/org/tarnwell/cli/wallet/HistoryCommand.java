@@ -18,8 +18,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "history", description = "Print the verified history, oldest entry first.")
 final class HistoryCommand extends ReadSubcommand {
-  private static final int MAX_PENDING_ROWS = 256;
-
   @Option(
       names = "--after",
       paramLabel = "SEQUENCE",
@@ -68,9 +66,7 @@ final class HistoryCommand extends ReadSubcommand {
         entry ->
             csv
                 ? CompletableFuture.completedFuture(HistoryRow.createRow(entry))
-                : requests
-                    .findRequest(entry)
-                    .thenApply(id -> HistoryRow.createRow(entry, id.orElse(null)));
+                : requests.createListedRow(entry);
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
       visitRows(wallet, firstPage, factory, rows::add);
@@ -86,7 +82,7 @@ final class HistoryCommand extends ReadSubcommand {
       flushOutput();
     }
     if (follow && entryCount < limit) {
-      followEntries(wallet, factory, after + entryCount);
+      followEntries(wallet, csv ? factory : requests::createFollowedRow, after + entryCount);
     }
     return EXIT_SUCCESS;
   }
@@ -101,7 +97,7 @@ final class HistoryCommand extends ReadSubcommand {
           firstPage,
           entry -> {
             pendingRows.add(factory.createRow(entry));
-            if (pendingRows.size() > MAX_PENDING_ROWS) {
+            if (pendingRows.size() > PaidRequests.MAX_PENDING_LOOKUPS) {
               visitor.accept(pendingRows.remove().join());
             }
           });

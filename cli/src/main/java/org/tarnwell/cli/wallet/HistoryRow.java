@@ -20,7 +20,7 @@ import org.tarnwell.protocol.wallet.EntryType;
  * One history entry, as the command line shows it.
  *
  * @param time ISO 8601 in UTC; null for an entry of the genesis or of format 1
- * @param request the payment request that a credit has paid; only {@code wallet history} has it
+ * @param request the payment request that a credit has paid; only a history has it
  */
 public record HistoryRow(
     JsonNumber sequence,

@@ -1,38 +1,71 @@
 package org.tarnwell.cli.wallet;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.update.Result;
 
 /**
  * Looks up the payment request that a credit has paid. A receipt or a history is valid without it,
- * so a failed lookup only causes one warning, and ends the lookups.
+ * so a failed lookup only causes a warning.
  */
-final class PaidRequests {
+public final class PaidRequests {
+  static final int MAX_PENDING_LOOKUPS = 256;
   private static final int TIMEOUT_SECONDS = 10;
 
-  private final NetworkClient client;
+  private final Function<Result.Posting, CompletableFuture<Optional<UUID>>> lookup;
   private final int ledger;
   private final Consumer<String> warnings;
   private boolean hasFailed;
 
-  PaidRequests(NetworkClient client, int ledger, Consumer<String> warnings) {
-    this.client = client;
+  public PaidRequests(NetworkClient client, int ledger, Consumer<String> warnings) {
+    this(entry -> client.findPaidRequest(ledger, entry), ledger, warnings);
+  }
+
+  PaidRequests(
+      Function<Result.Posting, CompletableFuture<Optional<UUID>>> lookup,
+      int ledger,
+      Consumer<String> warnings) {
+    this.lookup = lookup;
     this.ledger = ledger;
     this.warnings = warnings;
   }
 
-  synchronized CompletableFuture<Optional<UUID>> findRequest(Result.Posting entry) {
+  /** Blocks until each entry's lookup has ended. */
+  public List<HistoryRow> createRows(List<Result.WalletEntry> entries) {
+    List<HistoryRow> rows = new ArrayList<>();
+    entries.stream()
+        .gather(Gatherers.windowFixed(MAX_PENDING_LOOKUPS))
+        .map(window -> window.stream().map(this::createListedRow).toList())
+        .forEach(window -> window.forEach(row -> rows.add(row.join())));
+    return rows;
+  }
+
+  /** A failure ends the lookups of a listing, which would otherwise wait for each of them. */
+  synchronized CompletableFuture<HistoryRow> createListedRow(Result.WalletEntry entry) {
     return hasFailed
-        ? CompletableFuture.completedFuture(Optional.empty())
-        : client
-            .findPaidRequest(ledger, entry)
-            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .exceptionally(_ -> reportFailure());
+        ? CompletableFuture.completedFuture(HistoryRow.createRow(entry))
+        : findRequest(entry).thenApply(id -> HistoryRow.createRow(entry, id.orElse(null)));
+  }
+
+  /** Looks entry up, and warns of a failure, whatever has failed before. */
+  synchronized CompletableFuture<HistoryRow> createFollowedRow(Result.WalletEntry entry) {
+    hasFailed = false;
+    return createListedRow(entry);
+  }
+
+  CompletableFuture<Optional<UUID>> findRequest(Result.Posting entry) {
+    return lookup
+        .apply(entry)
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(_ -> reportFailure());
   }
 
   private synchronized Optional<UUID> reportFailure() {
