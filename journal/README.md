@@ -169,6 +169,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
+- [final-repeat-after-release](bugs/final-repeat-after-release.md): The repeat of a capture that adds `isFinal` completes once the hold has ended
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
@@ -227,6 +228,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [arguments-read-after-return](bugs/arguments-read-after-return.md): The SDKs read arguments after the call had returned
 - [atomic-part-has-no-claim](bugs/atomic-part-has-no-claim.md): An atomic batch was not ordered against a run of release 0.3.0
 - [audit-misses-uncertified-base](bugs/audit-misses-uncertified-base.md): An audit right after a freeze reported a ledger as unavailable
+- [audit-reports-created-value](bugs/audit-reports-created-value.md): An audit without a key reported created value beside a stalled ledger
 - [auditor-cannot-be-revoked](bugs/auditor-cannot-be-revoked.md): A chain in a container cannot revoke an auditor
 - [background-read-drops-store](bugs/background-read-drops-store.md): A node's own read of a damaged old update dropped its store
 - [backup-advises-stopping-node](bugs/backup-advises-stopping-node.md): The backup of a starting node advised stopping it
@@ -383,6 +385,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
 - [history-gap-refuses-all-payments](bugs/history-gap-refuses-all-payments.md): A gap in every copy of the history locks a ledger's money
+- [history-lacks-request](bugs/history-lacks-request.md): Histories lacked the request that a credit had paid
 - [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
 - [history-page-starvation](bugs/history-page-starvation.md): One client starves the others' history reads
 - [history-read-drops-every-store](bugs/history-read-drops-every-store.md): One client's reads made every node drop its store
@@ -491,6 +494,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [moved-node-keeps-claimed-height](bugs/moved-node-keeps-claimed-height.md): A moved node could not withdraw the height of a removed store
 - [moved-node-large-block](bugs/moved-node-large-block.md): A block of over 256 KiB made a restored chain skip moved nodes
 - [nested-store-stalls-ledger](bugs/nested-store-stalls-ledger.md): A store in an otherwise empty `store-corrupt-1` stalled every ledger
+- [new-key-misses-rejected-charge](bugs/new-key-misses-rejected-charge.md): A payee's new key got `unknown` for a rejected charge of an ended grant
 - [newcomer-copy-is-rolled-back](bugs/newcomer-copy-is-rolled-back.md): A freeze loses a completed payment that only a newcomer or a former participant holds
 - [nodes-without-chain-refuse-all-payments](bugs/nodes-without-chain-refuse-all-payments.md): Payments stop after 30 blocks if only the clients reach the chain
 - [old-cached-route-never-catches-up](bugs/old-cached-route-never-catches-up.md): During a chain outage, an old cached route never caught up
@@ -543,6 +547,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [recovery-never-reaches-third-address](bugs/recovery-never-reaches-third-address.md): The chain's recovery never reached a node behind two silent addresses
 - [recovery-reinstalls-stolen-key](bugs/recovery-reinstalls-stolen-key.md): A recovery reinstalled a stolen key after a rotation back to the first key
 - [recovery-repeat-misjudges-grants](bugs/recovery-repeat-misjudges-grants.md): A repeated recovery misjudged whether the new key was used
+- [recovery-unconfirmed-without-quota](bugs/recovery-unconfirmed-without-quota.md): A recovery left the replaced key its mandates once the quota of unpaid results was used up
 - [recovery-without-chain-announces-nothing](bugs/recovery-without-chain-announces-nothing.md): A recovery announced nothing while the chain was down, and exited with 0
 - [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [redemption-needs-chain-route](bugs/redemption-needs-chain-route.md): An operator that reaches only its peers forfeits its stake
@@ -605,6 +610,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [retrying-key-change-undoes-later-one](bugs/retrying-key-change-undoes-later-one.md): A key change that was still retrying undid a later one
 - [retrying-revocation-undoes-later-addition](bugs/retrying-revocation-undoes-later-addition.md): A revocation that was still retrying undid a later addition
 - [review-hides-similar-payment-of-unknown-row](bugs/review-hides-similar-payment-of-unknown-row.md): A review with only paid and `unknown` rows hid a payment by hand
+- [revocation-blocks-later-creation](bugs/revocation-blocks-later-creation.md): The changelog omitted that a revocation uses up its grant's id
 - [revoked-view-key-returns](bugs/revoked-view-key-returns.md): A delayed request undid a later key change
 - [rollback-erases-last-copy](bugs/rollback-erases-last-copy.md): A node that returned after a declaration erased the last copy of a ledger
 - [rollback-forks-past-replaced-store](bugs/rollback-forks-past-replaced-store.md): A rolled-back chain host forked although replaced stores held its blocks
