@@ -14,7 +14,7 @@ No id is applied twice. It takes the loss of an update on every participant.
 The [fix for a permanent gap](history-gap-refuses-all-payments.md) admits only version 7 ids, which state their creation time. These operations derive version 8 ids from
 their content, so that a repeat from any device has the same id. Such an id says nothing about its first use. The members also sign no absence while they have a gap, and clients need one before they send a derived id.
 
-The TypeScript SDK also needs that absence for a withdrawal under a caller's id, even a fresh one of version 7, and for a payment with `onSigned`. Such a call stays `unknown`.
+The TypeScript SDK also needs that absence for a withdrawal under a caller's id, even a fresh one of version 7, and for a payment with `onSigned`. On real processes both stayed `unknown`, while a payment with such an id, a withdrawal without one and `wallet withdraw --id` completed.
 It recognizes a repeat by a nonce otherwise, and a repair repeats a withdrawal without its nonce.
 
 ## Why it is not fixed
