@@ -1,6 +1,6 @@
 # A load above the capacity keeps transfers waiting for over 3 blocks
 
-**Status:** fixed. It covers J24 and J25.
+**Status:** fixed for transfers that wait undebited. It covers J24 and J25. [One case at full size](#still-late) still misses the deadline.
 
 ## How it shows
 
@@ -41,8 +41,32 @@ A batch is a job that asks for every row, and already signs an expired part agai
   With one shared exception and jitter, 6,655 were still late beside a killed leader. Too little time remained for the credit, and the deep queue kept the collector busy for over half of the overload.
 - **Noticing an expiry only from a node's answer.** Payments that were signed as the overload began waited in a collapsed window, unsent, for up to 52 s: 1,009 late. A timer now compares the chain height.
 
+## Measurements
+
+`workloads/overload/`, one run per row. On 32 cores the generator had `TARNWELL_JAVA_OPTS="-Xmx40g -Xms32g -Xmn20g"`; with its default heap it fell 20 to 30 s behind its schedule.
+The longest time includes that lag, and the check of P2 does not. Recovery is the time from the overload's end to a p99 within 1 s.
+
+| workload | cores; offered/s | violations of P2 | longest time to a final status | recovery |
+| --- | --- | --- | --- | --- |
+| `hot-destination` | 12; 31,500 | 0 | 30.9 s, with a lag of 5 s | 15 s |
+| `killed-leader` | 12; 31,500 | 0 | 26.1 s | 15 s |
+| `wiped-member`, before the last change, with a larger heap | 12; 31,500 | 0 | 24.8 s | 12 s |
+| `hot-destination` | 32, with much steal; 90,000 | 0 | 23.5 s | 21 s |
+| `wiped-member` | 32; 90,000 | 0 | 19.2 s | 15 s |
+| `killed-leader` | 32, with steal; 90,000 | **207,477** | **97 s** | Over 40 s |
+
+A tester's script with a slow member at 95% of the capacity completed all 135,590 payments, each within 4.2 s.
+
+## Still late
+
+In `killed-leader.json` at full size, every late transfer is from or to the hot ledger, whose lead passed to the busiest operator. The two that were inspected completed. Another run, with little steal, still had operations in flight 115 s after the overload, and was stopped.
+The cause is not traced. A guess from the count: the rate ends 1 s after its sender's lead, the sources fill their channels, and the new leader drains those beside the clients' `GetCredit` calls, which it never refuses. No expiry bounds a debited transfer.
+
+The reads before a refund or the payment of a request are not bounded by the deadline either.
+
 ## Costs
 
+- `efficiency` on 16 cores, in the one pair without steal: 79,317 against 81,181 transfers/s, and 41.5 against 38.6 µs per transfer in the generator. Other changes lie between the two commits, and the pairs with steal differ by more, in both directions.
 - A queue of over a block fails payments that a longer wait would have completed.
 - A leader that falsely claims overload delays a lone payment by about a block more, because the members time its second signature anew. That is from the timers, and was not measured.
 - A stored request costs a second signature.
