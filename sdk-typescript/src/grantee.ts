@@ -28,8 +28,9 @@ export interface Capture extends Payment {
 
 /**
  * Spends from another wallet under one grant or hold (docs/grants.md). Each request applies once
- * per id, and its result has the id of deriveId. A wallet's new signing key also acts for the keys
- * that it has replaced.
+ * per id, and its result has the id of deriveId, unless that id has aliases: the result then has
+ * the id of its outcome, or the caller's while it is unknown. A wallet's new signing key also acts
+ * for the keys that it has replaced.
  */
 export class Grantee {
   /** The address of the wallet that pays. */
@@ -96,8 +97,9 @@ export class Grantee {
   }
 
   /**
-   * Returns the id that both histories show for `id`. Every method accepts either. If the grant
-   * names a replaced key, call this on the result of resolveKey.
+   * Returns the id that both histories show for a request that an SDK has sent with `id`. Every
+   * method accepts either, but only `id` itself finds a gateway's request with that Idempotency-Key.
+   * If the grant names a replaced key, call this on the result of resolveKey.
    */
   deriveId(id: string): string {
     return deriveScopedId(this.#scope, parseId(id));
@@ -141,7 +143,7 @@ export class Grantee {
       if (result && !lacksGrant(result)) return result;
       const resolved = await this.#resolveKey(id, signal);
       return resolved === this ? result : resolved.getStatus(id, { signal });
-    });
+    }).then((result) => restoreCallerId(id, result));
   }
 
   /** Returns the verified grant in its current period, or undefined if it is not open for this key. */
@@ -208,7 +210,7 @@ export class Grantee {
       }
       if (resolved === this) return result;
       return sendRequest(resolved, { ...resolved.#deriveIds(id), isNewId }, signal);
-    });
+    }).then((result) => restoreCallerId(id, result));
   }
 
   async #resolveKey(id: string | undefined, signal: AbortSignal): Promise<Grantee> {
@@ -251,6 +253,11 @@ export class Grantee {
   #readOwnGrant(signal: AbortSignal): Promise<OpenGrant | undefined> {
     return this.#grants.readGrant(this.grantId, this.#grantKey, signal);
   }
+}
+
+/** A derived id has no aliases, so a repeat with it finds only an outcome that is saved under it. */
+function restoreCallerId(id: string, result: RequestResult): RequestResult {
+  return result.status === "unknown" && listAliases(id).length > 0 ? { ...result, id } : result;
 }
 
 function lacksGrant(result: RequestResult): boolean {

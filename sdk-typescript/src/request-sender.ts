@@ -320,7 +320,7 @@ export class RequestSender {
     signal: AbortSignal,
   ) {
     const [id, outcome] = await resolveOutcome(this.outcomes, request.id, own, signal);
-    checkContent(request, outcome);
+    checkContent({ ...request, id }, outcome);
     return this.outcomes.completeOutcome(id, outcome, signal);
   }
 

@@ -29,7 +29,13 @@ import {
   parseNewGrant,
   parseNewHold,
 } from "./grants.js";
-import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
+import {
+  computeRecoveryId,
+  computeViewKeyChangeId,
+  createRequestId,
+  listAliases,
+  parseId,
+} from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import {
   createReplacedKeyError,
@@ -399,12 +405,15 @@ export class Wallet extends WalletReader {
     options: CallOptions = {},
   ): Promise<RequestResult> {
     refuseUnknownProperties(remainder);
-    const action: Action = { kind: "end_grant", grantId: parseId(grantId) };
+    grantId = parseId(grantId);
     const selectedId = selectId(id).id;
     options = copyOptions(options);
     // This gives the grant's id an outcome, so that a delayed creation cannot follow the revocation.
     const creation = await this.#submitAction(grantId, () => ({ kind: "cancel" }), options).catch(
       (error) => {
+        // If a gateway has created the grant, its id is an alias of grantId.
+        if (error instanceof ConflictError && listAliases(grantId).length > 0)
+          return this.getStatus(grantId, options);
         // The id has another outcome, or this key can sign no request under it.
         if (error instanceof ConflictError || error instanceof FormatError) return undefined;
         throw error;
@@ -412,6 +421,8 @@ export class Wallet extends WalletReader {
     );
     if (creation?.status === "unknown")
       return { id: selectedId, status: "unknown", cause: creation.cause };
+    const createdId = creation?.status === "completed" ? creation.id : grantId;
+    const action: Action = { kind: "end_grant", grantId: createdId };
     return this.#submitAction(selectedId, () => action, options);
   }
 

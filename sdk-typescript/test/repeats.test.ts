@@ -708,7 +708,10 @@ test("a UUID gets the outcome of the gateway's request with that Idempotency-Key
       const repeat = await payer.sendPayment({ ...payment, id: key });
       for (const { id, status } of [repeat, await payer.getStatus(key)])
         assert.deepEqual([id, status], [first.id, "completed"]);
-      await assert.rejects(payer.sendPayment({ ...payment, amount: 6n, id: key }), ConflictError);
+      await assert.rejects(
+        payer.sendPayment({ ...payment, amount: 6n, id: key }),
+        (error) => error instanceof ConflictError && error.message.includes(`id=${first.id}`),
+      );
     }
   }
   // The gateway's request commits between the lookup and the submission.
@@ -717,4 +720,32 @@ test("a UUID gets the outcome of the gateway's request with that Idempotency-Key
   const result = await wallet.sendPayment({ ...payment, id }, { onSigned });
   assert.deepEqual([result.id, result.status], [computeGatewayId(id), "completed"]);
   assert.equal(await payee.wallet.getBalance(), 25n);
+});
+
+test("an unknown charge has the caller's UUID, which finds the gateway's request", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const payee = await cluster.createWallet(client, 1);
+  const { id: grantId } = await wallet.createGrant({ key: payee.wallet.publicKey, limit: 100n });
+  const grantee = new Grantee(client, payee.key, { payer: wallet.address, grantId });
+  const payment = { id: randomUUID(), to: payee.wallet.address, amount: 5n };
+  await grantee.sendPayment({ ...payment, id: computeGatewayId(payment.id) });
+  for (const { id, status } of [
+    await grantee.sendPayment(payment, { timeoutMs: 1 }),
+    await grantee.getStatus(payment.id, { timeoutMs: 1 }),
+  ]) {
+    assert.equal(status, "unknown");
+    assert.equal((await grantee.sendPayment({ ...payment, id })).status, "completed");
+  }
+  assert.equal(await payee.wallet.getBalance(), 5n);
+});
+
+test("the revocation of a UUID ends the grant that a gateway has created with that key", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const payee = await cluster.createWallet(client, 1);
+  const key = randomUUID();
+  const grantId = computeGatewayId(key);
+  await wallet.createGrant({ id: grantId, key: payee.wallet.publicKey, limit: 100n });
+  assert.equal((await wallet.revokeGrant({ grantId: key })).status, "completed");
+  const grantee = new Grantee(client, payee.key, { payer: wallet.address, grantId });
+  assert.equal(await grantee.getGrant(), undefined);
 });

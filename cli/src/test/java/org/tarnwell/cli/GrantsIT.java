@@ -1,6 +1,7 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
@@ -350,6 +352,19 @@ class GrantsIT {
           .loadWallet(newKey)
           .submitAction(UUID.randomUUID(), new Action.SetSigningKey(key.getPublicKey()))
           .join();
+    }
+    try (NetworkClient client = cluster.openClient()) {
+      RequestResult repeat =
+          client
+              .getGrantee(
+                  Address.parseAddress(payerAddress),
+                  UUID.fromString(holdId),
+                  key.createSigner(client.getNetwork().networkId()))
+              .sendPayment(firstId, Address.parseAddress(address), 10, "")
+              .join();
+      expectFailure(
+          "bare-signer-charge-rejected",
+          () -> assertThat(repeat.status()).isNotEqualTo(RequestResult.Status.REJECTED));
     }
     captureHold(unannouncedKey, holdId, firstId, false).requireSuccess();
   }

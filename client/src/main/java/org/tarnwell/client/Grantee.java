@@ -24,7 +24,8 @@ import org.tarnwell.protocol.wallet.Reason;
 /**
  * Spends from another wallet under one grant or hold (docs/grants.md). Thread-safe. Each request
  * applies once per id, as {@link Wallet#submitOnce}, and its result has the id of {@link
- * #deriveId}. A wallet's new signing key also acts for the keys that it has replaced.
+ * #deriveId}, unless that id has aliases: the result then has the id of its outcome, or without one
+ * the caller's. A wallet's new signing key also acts for the keys that it has replaced.
  */
 public final class Grantee {
   private final NetworkClient client;
@@ -92,8 +93,9 @@ public final class Grantee {
   }
 
   /**
-   * Returns the id that both histories show for id. Every method accepts either. If the grant names
-   * a replaced key, call this on the result of {@link #resolveKey}.
+   * Returns the id that both histories show for a request that an SDK has sent with id. Every
+   * method accepts either, but only id itself finds a gateway's request with that Idempotency-Key.
+   * If the grant names a replaced key, call this on the result of {@link #resolveKey}.
    */
   public UUID deriveId(UUID id) {
     return GrantIds.deriveId(scope, id);
@@ -181,7 +183,7 @@ public final class Grantee {
                     .getRequestTracker()
                     .getStatus(grantee.reader, grantee.listEquivalentIds(id), deadlineNs),
             result -> result.outcome() == null || result.getReason() == Reason.NO_GRANT)
-        .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
+        .handle((result, failure) -> finishCall(id, result, failure));
   }
 
   /** Returns the verified result of id or an alias on the payer's ledger, or nothing. */
@@ -232,7 +234,18 @@ public final class Grantee {
       UUID id, Function<Grantee, CompletableFuture<RequestResult>> send) {
     return runInGrantScope(
             id, client.computeDeadlineNs(), send, result -> result.getReason() == Reason.NO_GRANT)
-        .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
+        .handle((result, failure) -> finishCall(id, result, failure));
+  }
+
+  /**
+   * A derived id has no aliases, so a repeat with it finds only an outcome that is saved under it.
+   */
+  private RequestResult finishCall(UUID id, RequestResult result, @Nullable Throwable failure) {
+    RequestResult finished =
+        failure == null ? result : RequestTracker.createUnknown(deriveId(id), null, failure);
+    return finished.outcome() == null && !deriveAliases(id).isEmpty()
+        ? finished.withId(id)
+        : finished;
   }
 
   /** Runs call in this scope and, if that lacks the grant, in the scope of a replaced key. */

@@ -497,10 +497,16 @@ final class RequestTracker {
       return fetchOutcome(wallet, alias, deadlineNs)
           .thenCompose(used -> resolveOutcome(wallet, alias, used, deadlineNs, finish));
     }
-    if (outcome.proof().result() instanceof Result.Posting entry) {
-      return finish.apply(entry.id(), outcome);
+    return finish.apply(getSavedId(outcome.proof(), id), outcome);
+  }
+
+  /** Returns the id under which outcome is saved, which may be an alias of requestId. */
+  private static UUID getSavedId(ResultProof outcome, UUID requestId) {
+    if (outcome.result() instanceof Result.Posting entry) {
+      return entry.id();
     }
-    return finish.apply(saved == null ? id : saved.id(), outcome);
+    Request saved = outcome.result().findRequest();
+    return saved == null ? requestId : saved.id();
   }
 
   private CompletableFuture<RequestResult> followOutcome(
@@ -698,7 +704,7 @@ final class RequestTracker {
 
   static void requireSameContent(Request request, ResultProof outcome) {
     if (!OutcomeChecks.hasSameContent(request, outcome.result())) {
-      throw new ConflictException(request.id(), outcome);
+      throw new ConflictException(getSavedId(outcome, request.id()), outcome);
     }
   }
 

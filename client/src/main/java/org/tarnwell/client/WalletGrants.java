@@ -22,7 +22,7 @@ public final class WalletGrants {
   }
 
   /**
-   * Creates a grant or hold once per id, as {@link Wallet#submitOnce}. The id also names it. Store
+   * Creates a grant or hold once per id, as {@link Wallet#submitOnce}. The result's id names it. Store
    * its key first. A repeat never revives a grant that has ended.
    */
   public CompletableFuture<RequestResult> createGrant(UUID id, GrantTerms terms) {
@@ -39,13 +39,13 @@ public final class WalletGrants {
     return client.runRequest(
         id,
         () -> {
-          cancelCreation(grantId);
-          return Scheduler.awaitResult(wallet.submitOnce(id, new Action.EndGrant(grantId)));
+          Action revocation = new Action.EndGrant(cancelCreation(grantId));
+          return Scheduler.awaitResult(wallet.submitOnce(id, revocation));
         });
   }
 
-  /** Gives grantId an outcome, so that a delayed creation cannot follow the revocation. */
-  private void cancelCreation(UUID grantId) throws InterruptedException {
+  /** Gives grantId an outcome, so that a delayed creation cannot follow the revocation. Returns the grant's id, which is an alias of grantId if a gateway has created it. */
+  private UUID cancelCreation(UUID grantId) throws InterruptedException {
     RequestResult creation;
     try {
       creation =
@@ -54,13 +54,14 @@ public final class WalletGrants {
     } catch (ClientException refusal) {
       // grantId has another outcome, or this key can sign no request under it.
       if (refusal instanceof ConflictException || refusal.getCode() == ProblemCode.UNAUTHORIZED) {
-        return;
+        return grantId;
       }
       throw refusal;
     }
     if (creation.outcome() == null) {
       throw new ClientException(ProblemCode.TIMEOUT, creation.detail());
     }
+    return creation.status() == RequestResult.Status.COMPLETED ? creation.id() : grantId;
   }
 
   /** Reads the balance, grants and holds linearizably. A view key will do. */

@@ -1,7 +1,10 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -96,6 +99,63 @@ class GatewayIdTest extends NetworkFixture {
     assertThat(grantee.findOutcome(KEY).join()).contains(debit);
     assertThat(grantee.sendPayment(KEY, RECIPIENT, 5, "").join().id()).isEqualTo(request.id());
     assertThat(listSubmissions()).isEmpty();
+  }
+
+  @Test
+  void unknownChargeHasAnIdThatFindsTheOutcomeOfAnAlias() {
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(500)));
+    Grantee grantee = client.getGrantee(wallet.getAddress(), ID, RECIPIENT_KEY);
+    overrideAnswers(_ -> true, FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    assertThat(
+            List.of(
+                grantee.sendPayment(KEY, RECIPIENT, 5, ""),
+                grantee.releaseGrant(KEY),
+                grantee.getStatus(KEY)))
+        .map(CompletableFuture::join)
+        .allMatch(result -> result.status() == Status.UNKNOWN && result.id().equals(KEY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void conflictNamesTheIdThatHasTheOutcome(boolean isGatewayFirst) {
+    UUID paidId = isGatewayFirst ? GATEWAY_ID : KEY;
+    wallet.sendPayment(paidId, RECIPIENT, 6, "").join();
+    assertThatThrownBy(sendPayment(isGatewayFirst ? KEY : GATEWAY_ID)::join)
+        .hasMessageContaining("id=" + paidId + " was already used");
+  }
+
+  @Test
+  void derivedIdOfAKeyFindsTheGatewaysCharge() {
+    Grantee grantee = client.getGrantee(wallet.getAddress(), ID, RECIPIENT_KEY);
+    Action capture = new Action.Transfer(RECIPIENT, 5, 1, "");
+    Request request = new Request(wallet.getAddress(), grantee.deriveId(GATEWAY_ID), 130, capture);
+    source.applyTransfer(request, network.ledgers.get(1));
+    grantee.sendPayment(grantee.deriveId(KEY), RECIPIENT, 5, "").join();
+    expectFailure("derived-charge-id-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  @Test
+  void splitIsNotPaidAgainUnderTheGatewaysKey() {
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""));
+    wallet.sendSplit(KEY, rows).join();
+    wallet.withAliases(List.of(KEY)).submitSplit(GATEWAY_ID, rows).exceptionally(_ -> null).join();
+    expectFailure("split-key-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  @Test
+  void refundIsNotPaidAgainAfterAKeyInMixedCase() {
+    client.getWallet(1, RECIPIENT_KEY).sendPayment(ID, wallet.getAddress(), 500, "").join();
+    Result.Posting credit = wallet.findCredit(ID, RECIPIENT).join();
+    wallet.refundOnce(credit, 5, RequestIds.deriveGatewayId("Rma-17").toString()).join();
+    wallet.refundOnce(credit, 5, "rma-17").join();
+    expectFailure("key-case-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  @Test
+  void uuidIsNotPaidAgainAfterAKeyInMixedCase() {
+    sendPayment(RequestIds.deriveGatewayId(KEY.toString().replace("3f", "3F"))).join();
+    sendPayment(KEY).join();
+    expectFailure("key-case-pays-twice", () -> assertThat(listPayments()).hasSize(1));
   }
 
   /** Sends GATEWAY_ID as the gateway does, and any other id as every other client does. */

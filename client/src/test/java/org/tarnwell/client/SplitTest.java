@@ -1,6 +1,8 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.UUID;
@@ -96,6 +98,18 @@ class SplitTest extends NetworkFixture {
     source.repairChannels();
     assertFailsWith(wallet.submitSplit(ID, List.of(SELLER)), ProblemCode.CONFLICT);
     assertThat(listPayments()).containsExactly(SELLER);
+  }
+
+  @Test
+  void splitOfAnEarlierFormatWithoutItsVoidRowsConflictsAfterARepair() {
+    submitSplit(SELLER, LOCAL);
+    source.creditNonces.clear();
+    source.repairChannels();
+    Throwable failure = catchThrowable(wallet.submitSplit(ID, List.of(SELLER))::join);
+    assertThat(listPayments()).containsExactly(SELLER);
+    expectFailure(
+        "shortened-split-completes-after-repair",
+        () -> assertThat(failure).hasCauseInstanceOf(ConflictException.class));
   }
 
   @Test

@@ -114,8 +114,8 @@ final class GatewayApi {
           when denial.getCode() == ProblemCode.UNAUTHORIZED && operation.needsIdempotencyKey() ->
           new ApiException(
               ProblemCode.CONFLICT,
-              "the ledger no longer accepts the gateway's key for this wallet, so this request may have applied. Look for id=%s with the wallet's new key; a refund has %s in its memo"
-                  .formatted(input.getClientId(), input.getRequestId()));
+              "the ledger no longer accepts the gateway's key for this wallet, so this request may have applied. Look for %s with the wallet's new key; a refund has %s in its memo"
+                  .formatted(input.describeClientIds(), input.getRequestId()));
       // Status 401 would blame the caller's token.
       case ClientException denial when denial.getCode() == ProblemCode.UNAUTHORIZED ->
           new ApiException(

@@ -136,7 +136,14 @@ public final class GatewayCommand extends BaseCommand {
     @Override
     public Integer call() {
       try {
-        String id = IdempotencyKeys.formatClientId(idempotencyKey.strip());
+        String header = idempotencyKey.strip();
+        String id =
+            IdempotencyKeys.formatClientId(header)
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "a UUID in mixed case has two ids. Get the status of %s, and pay only if neither has an outcome"
+                                .formatted(IdempotencyKeys.describeClientIds(header))));
         return printResult(new RequestId(id), id);
       } catch (IllegalArgumentException invalid) {
         throw createUsageError("--idempotency-key: " + invalid.getMessage());

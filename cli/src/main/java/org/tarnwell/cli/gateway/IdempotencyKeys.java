@@ -1,6 +1,7 @@
 package org.tarnwell.cli.gateway;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.tarnwell.client.RequestIds;
 
@@ -24,13 +25,25 @@ final class IdempotencyKeys {
 
   /**
    * Returns the id that names the request in every other client. A derived id has no aliases, so it
-   * would miss a request under the key.
+   * would miss a request under the key. A UUID in mixed case has no such id: it also misses the
+   * derived one.
    */
-  static String formatClientId(String header) {
+  static Optional<String> formatClientId(String header) {
     UUID id = parseKey(header);
-    return listAliases(header).stream().anyMatch(key -> RequestIds.listAliases(key).contains(id))
-        ? removeQuotes(header)
-        : id.toString();
+    List<UUID> aliases = listAliases(header);
+    if (aliases.isEmpty()) {
+      return Optional.of(id.toString());
+    }
+    return RequestIds.listAliases(aliases.getFirst()).contains(id)
+        ? Optional.of(removeQuotes(header))
+        : Optional.empty();
+  }
+
+  /** Returns the ids whose status shows the request's outcome. */
+  static String describeClientIds(String header) {
+    return formatClientId(header)
+        .map(id -> "id=" + id)
+        .orElseGet(() -> "both id=%s and id=%s".formatted(removeQuotes(header), parseKey(header)));
   }
 
   /** The header may be a quoted string, as in the IETF's draft. */

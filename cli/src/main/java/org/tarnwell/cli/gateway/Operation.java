@@ -45,8 +45,8 @@ record Operation(
       return parseParameter(KEY_HEADER, IdempotencyKeys::parseKey);
     }
 
-    String getClientId() {
-      return parseParameter(KEY_HEADER, IdempotencyKeys::formatClientId);
+    String describeClientIds() {
+      return parseParameter(KEY_HEADER, IdempotencyKeys::describeClientIds);
     }
 
     List<UUID> listIdAliases() {

@@ -59,12 +59,20 @@ class GatewayTest {
   void clientIdOfAUuidKeyIsThatKey() {
     String key = "3f2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80";
     for (String header : List.of(key, key.toUpperCase(Locale.ROOT))) {
-      assertThat(IdempotencyKeys.formatClientId(header)).isEqualTo(header);
+      assertThat(IdempotencyKeys.formatClientId(header)).hasValue(header);
     }
-    for (String header : List.of("order-17", key.replace("3f", "3F"), key.replace("-4", "-8"))) {
+    for (String header : List.of("order-17", key.replace("-4", "-8"))) {
       assertThat(IdempotencyKeys.formatClientId(header))
-          .isEqualTo(IdempotencyKeys.parseKey(header).toString());
+          .hasValue(IdempotencyKeys.parseKey(header).toString());
     }
+  }
+
+  @Test
+  void uuidKeyInMixedCaseHasNoSingleClientId() {
+    String key = "3F2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80";
+    assertThat(IdempotencyKeys.formatClientId(key)).isEmpty();
+    assertThat(IdempotencyKeys.describeClientIds(key))
+        .contains(key, IdempotencyKeys.parseKey(key).toString());
   }
 
   @Test
