@@ -165,9 +165,11 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Open bugs
 
+- [bare-signer-charge-rejected](bugs/bare-signer-charge-rejected.md): Java with a bare Signer reports a paid charge as rejected
 - [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
+- [derived-charge-id-pays-twice](bugs/derived-charge-id-pays-twice.md): Under a grant, the derived form of a UUID key pays that key again
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
 - [final-repeat-after-release](bugs/final-repeat-after-release.md): The repeat of a capture that adds `isFinal` completes once the hold has ended
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
@@ -192,6 +194,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j43-voters-for-forged-delivery](bugs/j43-voters-for-forged-delivery.md): Members that vote for a forged delivery are not convicted (J43)
 - [j44-bearer-read-grant](bugs/j44-bearer-read-grant.md): A copied read grant opens the wallet
 - [j44-timing-shows-used-id](bugs/j44-timing-shows-used-id.md): The response time shows whether a wallet has used an id
+- [key-case-pays-twice](bugs/key-case-pays-twice.md): A gateway's key in mixed case pays again in another client
 - [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
 - [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md): A genesis ledger without any copy never resumes, and stalls a peer's recovery
@@ -208,7 +211,9 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
+- [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
+- [split-key-pays-twice](bugs/split-key-pays-twice.md): A UUID that is a gateway split's key and the id of an SDK's split pays twice
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
 - [unproven-update-precedes-void-withdrawal](bugs/unproven-update-precedes-void-withdrawal.md): An unproven update spends a balance before a void withdrawal is debited again
@@ -285,6 +290,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [concurrent-batch-overwrites-results](bugs/concurrent-batch-overwrites-results.md): `pay-batch` overwrote the result file of a concurrent batch
 - [concurrent-refunds-reread-slots](bugs/concurrent-refunds-reread-slots.md): Concurrent refunds of one payment read every slot again after each conflict
 - [concurrent-requests-exhaust-heap](bugs/concurrent-requests-exhaust-heap.md): Concurrent refunds and payments of requests exhausted the heap
+- [conflict-names-derived-id](bugs/conflict-names-derived-id.md): A conflict named an unused id, which then paid again
 - [conflict-names-queued-deposit](bugs/conflict-names-queued-deposit.md): A conflict named a deposit that never applied
 - [conversion-forfeits-stake](bugs/conversion-forfeits-stake.md): A long data conversion forfeits the stake
 - [conversion-hides-lost-log](bugs/conversion-hides-lost-log.md): Damage during a conversion went unnoticed, and the store lost its newest rows
@@ -381,6 +387,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [grant-creation-follows-revocation](bugs/grant-creation-follows-revocation.md): A delayed creation could follow the revocation of its grant
 - [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
 - [grant-pays-payment-request](bugs/grant-pays-payment-request.md): A grant's key could pay a payment request
+- [grant-under-key-survives-revocation](bugs/grant-under-key-survives-revocation.md): A grant survived the revocation of its UUID key
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
@@ -629,7 +636,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [separate-key-moves-balance-then-fails](bugs/separate-key-moves-balance-then-fails.md): `separate-key` moved the balance and then failed
 - [separate-key-revokes-ledger-view-key](bugs/separate-key-revokes-ledger-view-key.md): `operator separate-key` revoked the `--all-wallets` key
 - [short-absences-add-up](bugs/short-absences-add-up.md): Two short absences depose an honest operator
-- [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-disconnects-old-nodes](bugs/silence-count-disconnects-old-nodes.md): A newcomer of 0.3.0 closes the connection on a silence count
 - [simulated-crash-loop](bugs/simulated-crash-loop.md): The simulator restarted a crashing node without delay
 - [skip-discards-live-blocks-of-legacy-nodes](bugs/skip-discards-live-blocks-of-legacy-nodes.md): The chain ignored a restored node of 0.3.0

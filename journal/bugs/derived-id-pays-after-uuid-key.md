@@ -1,6 +1,6 @@
 # A gateway's derived id pays again after its UUID key
 
-**Status:** fixed.
+**Status:** fixed, except for [`deriveId`](derived-charge-id-pays-twice.md), [splits](split-key-pays-twice.md) and [keys in mixed case](key-case-pays-twice.md).
 
 **Found by** an independent tester of [the fix for requests in flight](gateway-key-as-id-misses-request-in-flight.md), on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Users had two names for one key. K reached D only in three commands, which computed it themselves. D is a hash, and reaches nothing.
 
-**Fix.** K is the only name. Both SDKs derive its aliases wherever they sign or look up an id, so the commands' own resolution, `resolveId` and its timer are gone. Splits, grants, holds and releases follow the same rule.
-`gateway request-id` prints K, and so does the advice to repeat a command under a grant, which named the id in its scope. D appears only as the id of an outcome that is saved under it, and in a refund's memo. A D that someone hashes by hand is still an id of its own; no release has printed or documented one.
+**Fix.** K is the name that clients use. Both SDKs derive its aliases wherever they sign or look up an id, so the commands' own resolution, `resolveId` and its timer are gone. Grants, holds and releases follow the same rule.
+`gateway request-id` prints K, and so does the advice to repeat a command under a grant, which named the id in its scope. Since [a later fix](conflict-names-derived-id.md), a payment's D appears only as the id of an outcome that is saved under it, or for a key in mixed case. A refund has D in its memo, and a split as its id. A D that someone hashes by hand is still an id of its own; no release has printed or documented one.
 
 | rejected option | reason |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A refund id paid twice in another letter case, beside the gateway
 
-**Status:** fixed.
+**Status:** fixed for keys in lower or upper case.
 
 **Found by** an independent tester of the clients, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Refund ids ignore case, but the gateway's memo holds only the hash of its key, and both SDKs hashed one spelling.
 
-**Fix.** They hash the id as given, in lower and in upper case. A key in mixed case matches only its own spelling, since a hash cannot ignore case; the manual says so.
+**Fix.** They hash the id as given, in lower and in upper case. A key in mixed case matches only its own spelling, and [still pays twice](key-case-pays-twice.md) in another.
 
 **Tests.** `GatewayIdTest.refundWhoseKeyIsAnEarlierRefundsIdIsNoRepeat` and `refund-names.test.ts`.

@@ -1,6 +1,6 @@
 # A split without its void rows is reported as completed
 
-**Status:** fixed.
+**Status:** open for a split that was signed before format 5, and otherwise fixed.
 
 **Found by** a tester of [the fix for edited splits](edited-split-pays-after-repair.md), on real processes.
 
@@ -19,3 +19,4 @@
 **Cost.** A rule of format 5, and about two more results per repeated row. A split that was signed before format 5 has no record of its rows, so its shortened repeat still gets the status of the rows that it names.
 
 **Tests.** `SplitTest`: `splitWithoutItsVoidRowsConflictsAfterARepair` and `repairedSplitOfAnEarlierFormatIsNoConflict`. `RequestNonceTest.rowThatARepairRepeatsHasTheNonceOfItsSplit`.
+`SplitTest.splitOfAnEarlierFormatWithoutItsVoidRowsConflictsAfterARepair` is expected to fail.

@@ -197,7 +197,7 @@ export class Grantee {
   ): Promise<RequestResult> {
     const isNewId = callerId === undefined;
     const id = isNewId ? createRequestId() : parseId(callerId);
-    return runWithOptions(options, async (signal) => {
+    return runWithOptions<RequestResult>(options, async (signal) => {
       const result = await sendRequest(this, { ...this.#deriveIds(id), isNewId }, signal);
       if (!lacksGrant(result)) return result;
       let resolved: Grantee;

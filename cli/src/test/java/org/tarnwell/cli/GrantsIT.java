@@ -1,8 +1,8 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,6 @@ import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;

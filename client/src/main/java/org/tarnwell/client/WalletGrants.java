@@ -22,8 +22,8 @@ public final class WalletGrants {
   }
 
   /**
-   * Creates a grant or hold once per id, as {@link Wallet#submitOnce}. The result's id names it. Store
-   * its key first. A repeat never revives a grant that has ended.
+   * Creates a grant or hold once per id, as {@link Wallet#submitOnce}. The result's id names it.
+   * Store its key first. A repeat never revives a grant that has ended.
    */
   public CompletableFuture<RequestResult> createGrant(UUID id, GrantTerms terms) {
     Ed25519.requireValidKey(terms.key());
@@ -44,7 +44,10 @@ public final class WalletGrants {
         });
   }
 
-  /** Gives grantId an outcome, so that a delayed creation cannot follow the revocation. Returns the grant's id, which is an alias of grantId if a gateway has created it. */
+  /**
+   * Gives grantId an outcome, so that a delayed creation cannot follow the revocation. Returns the
+   * grant's id, which is an alias of grantId if a gateway has created it.
+   */
   private UUID cancelCreation(UUID grantId) throws InterruptedException {
     RequestResult creation;
     try {
