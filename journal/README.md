@@ -536,6 +536,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [paused-chain-skips-moved-nodes](bugs/paused-chain-skips-moved-nodes.md): A chain that was paused after its start skipped moved nodes
 - [paused-majority-stalls-ledger](bugs/paused-majority-stalls-ledger.md): Members whose disks filled together stalled their ledger for good
 - [pay-waits-twice](bugs/pay-waits-twice.md): `wallet pay` waited for its timeout twice on a stalled ledger
+- [peer-ignores-selection-below-endorsed-base](bugs/peer-ignores-selection-below-endorsed-base.md): `declare-base` waits without end for a peer ledger that serves
 - [pending-file-of-old-key](bugs/pending-file-of-old-key.md): A repeat said that the current key was revoked
 - [plain-payment-under-attempt-id](bugs/plain-payment-under-attempt-id.md): A plain payment passed for the payment of a request
 - [plain-payment-under-request-id](bugs/plain-payment-under-request-id.md): The id of an unpaid request shows as completed after a plain payment under it
@@ -661,6 +662,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [stalled-ledger-blocks-all-events](bugs/stalled-ledger-blocks-all-events.md): One stalled ledger withheld all polled events
 - [stalled-ledger-hides-completed-payment](bugs/stalled-ledger-hides-completed-payment.md): A stalled ledger hid a completed payment from its payer
 - [stalled-ledger-reported-healthy](bugs/stalled-ledger-reported-healthy.md): A stalled ledger is reported as healthy
+- [starting-censor-keeps-lead](bugs/starting-censor-keeps-lead.md): A censor that claims to be starting keeps the lead
 - [statement-includes-earlier-entries](bugs/statement-includes-earlier-entries.md): A TypeScript statement included entries before its period
 - [status-complete-without-history](bugs/status-complete-without-history.md): The status shows a complete history on a node that holds nothing
 - [status-ignores-before-restore](bugs/status-ignores-before-restore.md): `operator status` exited with 0 while `before-restore-*` held missing history

@@ -61,13 +61,6 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | TLS certificates cannot be reissued (J45) | The authority lasts 10 years, and a host's certificate may be replaced by a public one. No promise covers it, nor Safari. |
 | An audit without a key skips the check between ledgers if a ledger opens between two readings | By `Auditor.auditTotals` it does, and passes. A wrong verdict also needs value that was really created or destroyed, which the next audit reports. Not run, and not changed. |
 
-## Seen in the simulator, and not settled
-
-Runbook seed 51004065 failed `HonestMembersKeepTheirSeats` on `6b2b6afa`: member 0 has no seat in epoch 6 of ledger 6. It was not traced, and passes since the correction of that checker for seed 51001444.
-
-Seed 9100947 fails `NewcomersGetTheWholeHistory`. By its trace, a handover to a pending epoch has committed, and the members have then frozen the old one. The final check runs before the next block, and asks the leaving member, which answers `unavailable`.
-That looks like the checker's timing, since the ledger had just served a payment. It was not run on real processes, and the checker has no exemption for it.
-
 ## Not tried
 
 - `ReadAuthorizer.withholdRevoked` and `CheckOpen` read the head's state, which may be uncommitted. A rolled-back revocation could withhold feed entries, and a rolled-back opening pass a dry run.
@@ -91,32 +84,6 @@ None of these is traced, and none has a test.
   It broke no promise about money, and was not repeated since [starved nodes slow their timers](bugs/busy-cores-freeze-ledgers.md).
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
 
-## The failing seeds of release 0.4.0
-
-Eight of 20,000 fail on `a886046a`. We only compared their traces with the known issues, and none has a test of its own.
-
-| seed | check | what the trace shows |
-| --- | --- | --- |
-| 41003435 | `Atomicity`: open after 3 blocks | Resembles [late signatures](bugs/late-transfer-in-random-seeds.md). The operator and two members of 5 are dishonest, and an honest one has just returned from a crash |
-| 41004913, 41014810 | The same | Resemble [J22](bugs/j22-successive-dishonest-leaders.md). The operators at both ends are dishonest |
-| 41012634 | The same | Not read |
-| 41007164, 41019888 | `Liveness`: an absence with `held_ledgers` | After a declaration, ledger 0 awaits the answer of ledger 1, whose own declaration was refused without `--force`. That wait is [a limit](bugs/lost-debit-stalls-ledger.md#independent-check) |
-| 41013320 | The same | Not read |
-| 41011282 | `NewcomersGetTheWholeHistory` | Node 5 had just left a full disk, and answered that the ledger was changing its leader |
-
-## Seeds that fail on 5360747e
-
-The first two have scripted tests; of the others only the ends of the traces were read. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
-
-| seed | check | what the trace shows |
-| --- | --- | --- |
-| 52003195 | `DeclaredLosses`: **a payment that a running node holds is void** | [Fixed](bugs/declared-holder-is-given-up-again.md) |
-| 52002825 | `Atomicity`: two debits at one position of a channel | Traced: the peer answered from restored disks, as in [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
-| 52002499 | `Atomicity`: a transfer is undebited after 3 blocks | It was sent a second after 3 of its source's 7 members were restored from backups. A freeze then rolled back 6 updates |
-| 53001655 | `Atomicity`: a debited transfer is open after 3 blocks | Both ledgers share a member whose syncs take a block, and keep logging `unanimity_timeout` for it. Another node has lost its disk |
-| 53002425 | The same | Not explained. It has crashes and partitions, and no disk loss among its last faults |
-| 53000203 | `LoadIsNoFault`: a stall accusation | No fault. Many ledgers log `unanimity_timeout`, and a delivery waits for 5 s |
-
 ## From the runs on many machines, and the tests of the speed changes
 
 None has a test.
@@ -131,15 +98,49 @@ None has a test.
 | `RocksStore.commitWrites` blocks the core thread above 32 MiB of unwritten rows | Only read. It waits for one batch, during which no vote of that node could leave either; its heartbeats and reads wait too |
 | An update takes all waiting credits, whatever the commit window | Only the sources' rates bound it. Members excuse an omitted delivery [only in a full update](flow-control.md#a-window-or-a-rate), so a limit would need another censorship rule |
 
-## Seeds that fail on f3e1b253
+## Failing seeds
 
-Both were suspected of coming from [the early removals](dead-minority-outage.md), and neither does. Each cause was checked with one patched replay.
+A seed replays only on its commit. Each was traced there; the linked entry or the last column names the test of its cause. "Replay" is the seed's verdict on its own commit with only that cause's correction. R marks `--runbook`.
 
-| seed | check | cause | patched replay |
-| --- | --- | --- | --- |
-| 71000157 | `FreezesEnd` on ledger 2 | Four disks are lost. Ledger 2's selection awaits the inbound heads of ledger 1, of whose 5 members only one kept its state. Ledger 1's declaration needs `--force`, which the simulated administrator does not give, so it never selects. The model stops waiting for ledger 1, but not for its peer. It is the wait of [a ledger without a copy](bugs/ledger-without-a-copy-stalls-peers.md), although here a copy exists | With ledger 1's declaration forced, the seed passes. It now has [a test](bugs/ledger-without-a-copy-stalls-peers.md#seeds-71000157-and-73000931) |
-| 71002352 | `LoadIsNoFault`: missing votes on ledger 7 | A yield on the overloaded ledger 0 drops an update, and [the reload, since removed, blocks two nodes](bugs/j33-reload-blocks-node.md) that are members of other ledgers | With those accusations suppressed, it fails 3 s later with a stall accusation |
+### Fixed in the product
 
-A wrong guess for the second: counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
+| seed | commit | check | cause | replay |
+| --- | --- | --- | --- | --- |
+| 41004913 | 0.4.0 | `Atomicity` | [A censor claims to be starting](bugs/starting-censor-keeps-lead.md), and holds a refund for 21 s | Passes |
+| 41007164, 41019888, 41013320 | 0.4.0 | `Liveness` | Four disks are lost. Ledger 0 resumes after a declaration with 3 survivors of 7, and a peer with 1 of 5 stays frozen. A payment to a silent peer expires, and [its proof awaits the peer's cursor](bugs/d2-silent-peer-blocks-requests.md) | Not run; the script fails without the waiver |
+| 52003195 R | `5360747e` | `DeclaredLosses` | [A payment that a running node holds is void](bugs/declared-holder-is-given-up-again.md) | |
+| 53000203 | `5360747e` | `LoadIsNoFault` | By its trace, the cause of 71002352: node 0 yields the overloaded ledger 0 and rolls back, and two ledgers of which it is a member then stall | Not run |
+| 71002352 | `f3e1b253` | `LoadIsNoFault` | A yield on the overloaded ledger 0 drops an update, and [the reload, since removed, blocks two nodes](bugs/j33-reload-blocks-node.md) that are members of other ledgers | Not run. With only the accusations of missing votes suppressed, it fails 3 s later with a stall accusation |
+| 73001448 | `20a08227` | `LoadIsNoFault` | [A probe's timeout omits the slow member that a commit needs](bugs/long-backlog-accuses-slow-member.md) | |
+| 83000021 R | `41d56333` | `RunbookEndsEveryWait` | [A peer ledger ignores the selection below an endorsed base](bugs/peer-ignores-selection-below-endorsed-base.md) | Passes |
 
-Two of 1,500 new seeds fail on `20a08227`: 73000931 (`FreezesEnd`), which has the cause of 71000157, and 73001448, which is [fixed](bugs/long-backlog-accuses-slow-member.md).
+### Open bugs
+
+| seed | commit | check | cause | bug |
+| --- | --- | --- | --- | --- |
+| 41003435 | 0.4.0 | `Atomicity` | Two dishonest members of 5 release a vote every 7 s and withhold their accusations, while an honest one is down for 41 s. A refund waits behind the backlog, and the two others cannot freeze | [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md) |
+| 41012634 | 0.4.0 | `Atomicity` | The same with three of 7, a vote every 3.6 s and a paused honest member | The same; `LateSignaturesTest` now has this size |
+| 41014810 | 0.4.0 | `Atomicity` | Under the source's dishonest leader, which hides certificates, the credit takes 7 s to reach an honest member. The destination's dishonest leader omits it for 12 s. Then two dishonest members of 5 ignore each new view, and no freeze comes before the deadline | [J22](bugs/j22-successive-dishonest-leaders.md), then [J31](bugs/j31-slow-minority.md) |
+| 53001655 | `5360747e` | `Atomicity` | An honest member of both quorums of 3 takes a block per sync, and a refund needs three commits | [J31](bugs/j31-slow-minority.md), which the verdict now names |
+| 52002825 R | `5360747e` | `Atomicity` | Two debits at one position: the peer answered from restored disks | [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
+| 71000157; 73000931; 82000335 | `f3e1b253`; `20a08227`; `41d56333` | `FreezesEnd` | Four disks are lost. A selection awaits the inbound heads of a peer ledger that kept one member of 5, and that the simulated administrator leaves frozen | The wait of [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md#seeds-71000157-and-73000931), which the administrator now ends |
+
+The first three fail the check of a fourth whole block after the debit, which has no exemption. New seeds can therefore fail like them; the review found that only another protocol helps.
+
+### Wrong checkers
+
+| seed | commit | check | cause | replay | test |
+| --- | --- | --- | --- | --- | --- |
+| 81000029; 71001693; 82000497 | `d57c3a2d`; `f3e1b253`; `41d56333` | `Atomicity` | A request's rows are debited together, and one pays a ledger that a dishonest member stalls. The checker excused that row by J31, but timed the others by their own routes. The SDKs regroup a batch's rows in that case, and the simulated wallets do not | Names J31 | `CheckerScenariosTest.openBugOfOneRowsLedgerExplainsTheOtherRowsOfASplit` |
+| 52002499 R | `5360747e` | `Atomicity` | The same, for a row whose channel [awaits an approval](bugs/late-repair-needs-approval.md) | Passes | The same rule |
+| 53002425 | `5360747e` | `Atomicity` | The operator is down, and the network drops every co-signature. An update counts as committed once they are sent, so the ledger seemed live although no node got a certificate | Passes | `CheckerScenariosTest.ledgerWhoseSignaturesReachNoLeaderHasNoLiveOperator` |
+| 41011282; 9100947 | 0.4.0; `0d0bfe35` | `NewcomersGetTheWholeHistory` | The final read waited only for the replicas that a status lists. That omits one that is paused for a block after a full disk, and one that has left by a handover that no block shows yet. Both rightly answer `unavailable`. Every honest seat must now have a serving replica first | Both pass | `CheckerScenariosTest.historyCheckAwaitsAPausedReplica` |
+| 51004065 R | `6b2b6afa` | `HonestMembersKeepTheirSeats` | One block declares a redraw's dead newcomer lost, seats it under a lowered base, and registers the epoch that replaces it. The checker looked for removable members only before the block's first epoch | Passes | `LoweredBaseTest.declaredNewcomerOfALoweredBaseIsReplaced` |
+| 93100041 R | `3250f398` | `Durability`: certified past its epoch's end | A leading member certifies an update 47 ms before the crash, and sends neither its signature nor the certificate. No wallet is answered. A forced declaration gives that stopped node up, and voids the update. The checker knew commits only from messages, and first saw this one when the node returned. It now also reads the stores after the crash | Passes, and `DeclaredLosses` accepts the loss | `CheckerScenariosTest.certificateThatOnlyACrashedLeadersStoreHoldsIsACommit` |
+
+### Wrong guesses
+
+- 41004913 was filed under J22, because both operators were dishonest. One censor sufficed.
+- 51004065 seemed to pass by the correction for seed 51001444. With only that correction it still fails; the commit's other change gave it another course.
+- 52002499 was blamed on a restore. That came a second before the verdict, and 29 s after the transfer was sent.
+- 71000157 and 71002352 were suspected of coming from [the early removals](dead-minority-outage.md). For the second, counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.

@@ -2,7 +2,7 @@
 
 **Status:** fixed in format 5.
 
-**Found by** the simulator's seeds 41007164 and 41019888, and a tester's script `d2-silent-peer-blocks-requests`.
+**Found by** the simulator's seeds 41007164, 41019888 and 41013320, and a tester's script `d2-silent-peer-blocks-requests`.
 
 **How it showed.** A ledger resumed after a declaration that lost nothing, while another ledger was down. 80 blocks later it still rejected each payment of a request with `ledger_full`.
 Another tester got that final answer for grants without a payee.
@@ -24,4 +24,4 @@ After a declaration that may have lost commits, the administrator waives a peer 
 
 **What remains.** After a real loss, only the peer knows what it processed, so the ledger either waits or takes that risk. The administrator chooses. A different payment under a lost id is still not refused, and the audit fails until the repair.
 
-**Tests.** `RepeatedOutcomeTest`, `GrantTest.grantWithoutAPayeePaysBesideASilentPeerIfTheMembersSurvived`, `DeclarationTest.namesSurvivorsOnlyIfEveryCommitHasAnIntactVoter`, `ChannelRepairTest.waiverLetsRequestsBePaidBesideASilentPeer`.
+**Tests.** `LostStateScenariosTest.paymentToASilentPeerIsProvenExpiredAfterADeclarationWithSurvivors`, `RepeatedOutcomeTest`, `GrantTest.grantWithoutAPayeePaysBesideASilentPeerIfTheMembersSurvived`, `DeclarationTest.namesSurvivorsOnlyIfEveryCommitHasAnIntactVoter`, `ChannelRepairTest.waiverLetsRequestsBePaidBesideASilentPeer`.

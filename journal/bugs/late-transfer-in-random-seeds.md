@@ -2,7 +2,7 @@
 
 **Status:** open. No safe fix exists while fewer than a majority of the members are honest and running.
 
-**Found by** the simulator: seeds 7601457 and 7601890, of 7600001 to 7604000 on `391c2943`.
+**Found by** the simulator: seeds 7601457 and 7601890, of 7600001 to 7604000 on `391c2943`; later [41003435 and 41012634](../leads.md#failing-seeds), the last with 7 members.
 
 **How it shows.** `Atomicity` finds a debit without its credit after 3 blocks in which both ledgers committed. The destination commits about one old update per block,
 the credit waits behind them, and the chain shows no freeze.

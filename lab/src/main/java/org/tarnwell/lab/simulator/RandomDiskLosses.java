@@ -70,6 +70,7 @@ final class RandomDiskLosses {
     world.getLoop().runFor(random.nextLong(30 * world.getTopology().syncLatencyMicros()));
     Map<Integer, DiskFault> faults = drawFaults(ledger);
     faults.forEach(this::applyFault);
+    simulation.getInvariants().getDurability().recordStoredCertificates();
     losses.recordStores();
     return faults.entrySet().stream()
         .filter(entry -> entry.getValue().isAbsent())

@@ -37,7 +37,6 @@ import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.wallet.Address;
@@ -408,19 +407,18 @@ public final class Simulation {
 
   /** An honest node must catch up in every seat that it keeps, or be rotated out of it. */
   private @Nullable String findUnreadyReplica() {
-    for (SimulatedNode node : world.getNodes()) {
-      NodeStatus status = node.findStatus();
-      if (status == null || model.isByzantine(node.getId())) {
-        continue;
-      }
-      for (NodeStatus.ReplicaStatus replica : status.replicas()) {
-        EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
-        boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
-        if (seated
-            && model.mustProgress(replica.ledger())
-            && (replica.phase() != NodeStatus.Phase.SERVING
-                || (replica.backfillHeight() != 0 && !reportsVoidUpdate(node, replica)))) {
-          return "replica of node=" + node.getId() + " " + replica;
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
+      for (int id : world.getChain().getCurrentEpoch(ledger).listParticipants()) {
+        SimulatedNode node = world.getNode(id);
+        if (!node.isRunning() || model.isByzantine(id) || !model.mustProgress(ledger)) {
+          continue;
+        }
+        // It is null while paused, or after a handover that no block shows yet.
+        NodeStatus.ReplicaStatus replica = findReplica(id, ledger);
+        if (replica == null
+            || replica.phase() != NodeStatus.Phase.SERVING
+            || (replica.backfillHeight() != 0 && !reportsVoidUpdate(node, replica))) {
+          return "replica of node=%d on ledger=%d %s".formatted(id, ledger, replica);
         }
       }
     }

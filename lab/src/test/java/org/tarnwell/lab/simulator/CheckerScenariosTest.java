@@ -3,6 +3,7 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,6 +23,8 @@ import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.replication.host.DiskLevel;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Executions that the invariant checkers must reject, or must not. */
@@ -87,6 +90,84 @@ class CheckerScenariosTest {
     scenario.sendPayment(0, 4, 100);
 
     assertThatThrownBy(() -> scenario.simulation.runBlocks(5)).hasMessageStartingWith("Atomicity");
+  }
+
+  private static SimulatedRequest sendSplit(Scenario scenario, int source, int... destinations) {
+    return scenario.wallets.submitRequest(
+        scenario.wallets.signMultiTransfer(
+            scenario.getWallet(source),
+            Arrays.stream(destinations).mapToObj(scenario::getWallet).toList(),
+            100,
+            true));
+  }
+
+  /** Ledger 0 commits nothing, and does not freeze. */
+  @Test
+  void openBugOfOneRowsLedgerExplainsTheOtherRowsOfASplit() {
+    Scenario scenario = new Scenario(createTopology(12), 1);
+    scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_VOTES);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Accuse);
+    scenario.simulation.runBlocks(2);
+    SimulatedRequest split = sendSplit(scenario, 4, 8, 0);
+
+    scenario.simulation.runBlocks(4);
+
+    assertThat(split.isFinal()).isFalse();
+    assertThat(scenario.simulation.getModel().getOpenBugs()).containsExactly("j31-slow-minority");
+  }
+
+  /**
+   * The members send the signatures of each certificate, and every leader's connections lose them.
+   */
+  @Test
+  void ledgerWhoseSignaturesReachNoLeaderHasNoLiveOperator() {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    // No sample of the deadline then falls between the next epoch's start and its first commit.
+    scenario.simulation.runBlocks(0.09);
+    scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
+    scenario.dropMessages((_, _, message) -> Scenario.isCosignature(message));
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((sender, _, message) -> sender == 1 && message instanceof PeerMessage.DirectPrevote);
+    SimulatedRequest payment = scenario.sendPayment(0, 6, 100);
+
+    scenario.simulation.runBlocks(4);
+
+    assertThat(payment.isFinal()).isFalse();
+    assertThat(scenario.simulation.getModel().getOpenBugs()).isEmpty();
+  }
+
+  @Test
+  void certificateThatOnlyACrashedLeadersStoreHoldsIsACommit() {
+    Scenario scenario = new Scenario(createTopology(7), 1);
+    scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
+    scenario.awaitOutcome(scenario.payLocally(), 1);
+    int leader = scenario.simulation.findLeader(0);
+    long height = scenario.getCommittedHead().height() + 1;
+    for (int step = 0; scenario.getReplica(leader).certifiedHeight() < height; step++) {
+      assertThat(step).isLessThan(10_000);
+      scenario.simulation.runBlocks(0.0001);
+    }
+    scenario.faults.killNode(leader, Scenario.UNTIL_HEALED);
+    assertThat(scenario.getCommittedHead().height()).isLessThan(height);
+
+    scenario.simulation.getInvariants().getDurability().recordStoredCertificates();
+
+    assertThat(scenario.getCommittedHead().height()).isEqualTo(height);
+  }
+
+  /** A paused replica resumes a block after its disk has room. */
+  @Test
+  void historyCheckAwaitsAPausedReplica() {
+    Scenario scenario = new Scenario(Topology.createTopology(8, 5), 1);
+    scenario.faults.fillDisk(5, DiskLevel.FULL, Scenario.UNTIL_HEALED);
+    scenario.simulation.runUntil("a pause", 1, () -> scenario.simulation.findReplica(5, 0) == null);
+
+    scenario.finishScenario();
+
+    assertThat(scenario.getReplica(5).phase()).isEqualTo(NodeStatus.Phase.SERVING);
   }
 
   /** The fork starts at a head that the ledger leaves behind before the operator leads again. */

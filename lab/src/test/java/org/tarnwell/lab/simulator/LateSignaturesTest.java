@@ -27,7 +27,7 @@ class LateSignaturesTest {
   private static final int BACKLOG_UPDATE_COUNT = 10;
 
   @ParameterizedTest
-  @CsvSource({"3, PREVOTE", "5, VOTE"})
+  @CsvSource({"3, PREVOTE", "5, VOTE", "7, VOTE"})
   void transferEndsInTimeWhileAnHonestMemberIsDown(int quorumSize, Attestation.Kind kind) {
     Scenario scenario = createScenario(quorumSize, kind);
     scenario.faults.crashNode(HONEST_MEMBER, Scenario.UNTIL_HEALED);
@@ -40,7 +40,7 @@ class LateSignaturesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, PREVOTE", "5, VOTE"})
+  @CsvSource({"3, PREVOTE", "5, VOTE", "7, VOTE"})
   void runningHonestMajorityFreezesTheLedgerAndCompletesTheTransfer(
       int quorumSize, Attestation.Kind kind) {
     Scenario scenario = createScenario(quorumSize, kind);

@@ -8,8 +8,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
@@ -256,5 +258,26 @@ class LostStateScenariosTest {
         .singleElement()
         .satisfies(copy -> assertThat(copy.certificate()).isNotNull());
     assertThat(scenario.getReplica(0).certifiedHeight()).isGreaterThan(committed.height());
+  }
+
+  /** Ledger 0 keeps 3 members of 7. Ledger 1 keeps 1 of 5, so it stays frozen and never answers. */
+  @Test
+  void paymentToASilentPeerIsProvenExpiredAfterADeclarationWithSurvivors() {
+    Scenario scenario = new Scenario(Topology.createTopology(10, 7).withOtherQuorumSize(5), 1);
+    List<Integer> lost = List.of(2, 3, 4, 6);
+    scenario.faults.wipeDisks(lost, 0.5);
+    scenario.simulation.runBlocks(8);
+    SimulatedChain chain = scenario.world.getChain();
+    chain.declareLost(
+        chain.getState().createLedgerDeclaration(0, lost, true), List.of(), List.of());
+    assertThat(scenario.awaitOutcome().baseSource())
+        .isEqualTo(TakeoverOutcome.BaseSource.DECLARATION);
+
+    assertThat(
+            scenario.awaitOutcome(
+                scenario.wallets.sendPayment(scenario.getWallet(0), scenario.getWallet(1), 5, 2),
+                8))
+        .isEqualTo(State.EXPIRED);
+    assertThat(chain.getLedger(1).takeover()).isNotNull();
   }
 }

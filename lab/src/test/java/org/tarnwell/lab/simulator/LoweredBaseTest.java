@@ -25,6 +25,7 @@ import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.settlement.BaseSearch;
 
 /** Ledgers whose base no node serves, until the administrator declares a lower one. */
 class LoweredBaseTest {
@@ -246,5 +247,33 @@ class LoweredBaseTest {
         .asString()
         .startsWith("no majority");
     assertResumes(scenario);
+  }
+
+  /** One block seats a redraw's dead newcomer, and registers the epoch that replaces it. */
+  @Test
+  void declaredNewcomerOfALoweredBaseIsReplaced() {
+    Scenario scenario = createScenario(7, 3);
+    List<DiskImage> images =
+        IntStream.rangeClosed(0, 3).mapToObj(scenario.faults::captureDisk).toList();
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, 5), 2)).isEqualTo(State.COMPLETED);
+    restoreDisks(scenario, images);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.awaitOutcome();
+    SimulatedChain chain = scenario.world.getChain();
+    scenario.simulation.runUntil(
+        "a redraw",
+        60,
+        () -> scenario.findTakeover() != null && !chain.getLedger(0).removals().isEmpty());
+    int newcomer = chain.getLedger(0).removals().getFirst().member();
+    killNode(scenario, newcomer);
+    BaseSearch search = Runbook.searchBase(scenario, 0, newcomer);
+
+    chain.declareLost(false, true, newcomer);
+    chain.declareBase(search);
+    scenario.simulation.runBlocks(1);
+
+    assertThat(scenario.listMembers()).contains(newcomer);
+    assertThat(chain.getEpoch(0, chain.getLedger(0).pendingEpoch()).listMembers())
+        .doesNotContain(newcomer);
   }
 }

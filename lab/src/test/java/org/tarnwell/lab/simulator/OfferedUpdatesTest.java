@@ -302,6 +302,28 @@ class OfferedUpdatesTest {
     return abandoned;
   }
 
+  /** The members lose their disks after their endorsement, so no declaration precedes the loss. */
+  @Test
+  void peerLedgerAnswersTheSelectionBelowALostEndorsedBase() {
+    Scenario scenario = createScenarioWithLossyPeer();
+    UpdateId abandoned = forkChannel(scenario);
+    scenario.freezeLedger(0);
+    scenario.simulation.runBlocks(0.2);
+    scenario.faults.wipeDisks(List.of(1, 2, 3), 0.1);
+    startNodes(scenario, List.of(0));
+    assertThat(scenario.awaitOutcome().baseSource())
+        .isEqualTo(TakeoverOutcome.BaseSource.ENDORSEMENTS);
+    scenario.simulation.runBlocks(8);
+
+    assertThat(Runbook.searchBase(scenario, 0).listObstacles()).isEmpty();
+    Runbook.declareBase(scenario, 0);
+
+    assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
+        .isEqualTo(abandoned.height() - 1);
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 6, 9), 15))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
   /**
    * The members of ledger 6 answer from backups that predate the conflicting message, and its
    * operator returns later. A payout puts a certificate of a lost update on the chain.

@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,12 +37,15 @@ class TransferDeadlineTest {
   private static final int DEADLINE_BLOCKS = 3;
   private static final int BACKLOG_COUNT = 6000;
 
-  /** Makes a node withhold and ignore all deliveries, and otherwise follow the protocol. */
-  private record DeliveryFilter(World world) implements Interceptor {
+  /**
+   * Makes a node withhold and ignore all deliveries, and otherwise send what forgeMessage returns.
+   */
+  private record DeliveryFilter(World world, UnaryOperator<PeerMessage> forgeMessage)
+      implements Interceptor {
     @Override
     public void sendOutbound(int sender, int recipient, PeerMessage message) {
       if (!(Scenario.isDelivery(message) || message instanceof PeerMessage.ChannelNotice)) {
-        world.getNetwork().sendMessage(sender, recipient, message);
+        world.getNetwork().sendMessage(sender, recipient, forgeMessage.apply(message));
       }
     }
 
@@ -72,7 +76,10 @@ class TransferDeadlineTest {
     Scenario scenario = new Scenario(Topology.createTopology(18, 5), 1);
     for (int node : List.of(0, 1, 2, 6, 7, 8)) {
       scenario.faults.corruptNode(node, List.of(), ledger -> ledger == 0 || ledger == destination);
-      scenario.world.getNode(node).setInterceptor(new DeliveryFilter(scenario.world));
+      scenario
+          .world
+          .getNode(node)
+          .setInterceptor(new DeliveryFilter(scenario.world, UnaryOperator.identity()));
     }
     List<String> events = scenario.recordEvents(ledger -> ledger == 0 || ledger == destination);
     Address payer = scenario.getWallet(0);
@@ -95,6 +102,52 @@ class TransferDeadlineTest {
     // The refund is late, and not missing for another reason.
     ExpectedViolation.expectViolation(
         "j22-successive-dishonest-leaders", "Atomicity", () -> scenario.simulation.runBlocks(2));
+  }
+
+  private static Scenario createScenarioWithLongTimeout(int operatorCount, int quorumSize) {
+    return new Scenario(
+        Topology.createTopology(operatorCount, quorumSize)
+            .withFailoverTimeout(Topology.LONG_FAILOVER_TIMEOUT_MICROS),
+        1);
+  }
+
+  /** With the long failover timeout, the members wait 4 blocks for an operator that is starting. */
+  @Test
+  void censorThatClaimsToBeStartingLosesTheLeadAfterTheProgressTimeout() {
+    Scenario scenario = createScenarioWithLongTimeout(12, 5);
+    scenario.corruptNodes(List.of(0));
+    scenario
+        .world
+        .getNode(0)
+        .setInterceptor(
+            new DeliveryFilter(scenario.world, TransferDeadlineTest::forgeStartingStatus));
+
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(6, 0, 100), 1.8))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.getReplica(1).leader()).isPositive();
+  }
+
+  /** Clears canLead, and the echo on which an accusation of censorship rests. */
+  private static PeerMessage forgeStartingStatus(PeerMessage message) {
+    return message instanceof PeerMessage.Status status
+        ? new PeerMessage.Status(
+            status.ledger(),
+            status.epoch(),
+            status.incarnation(),
+            0,
+            status.chainHeight(),
+            status.head(),
+            status.certifiedHeight(),
+            status.ready(),
+            status.hasLostState(),
+            false,
+            status.hasHistory(),
+            status.capacity(),
+            status.view(),
+            status.timing(),
+            status.yourAttestation(),
+            status.yourReport())
+        : message;
   }
 
   /** Both sides reach the chain and the wallets. */
@@ -124,6 +177,28 @@ class TransferDeadlineTest {
         .containsExactly("j23-deadline-across-partition");
 
     expectFailure("j23-deadline-across-partition", () -> assertThat(isFinalAtDeadline).isTrue());
+  }
+
+  /**
+   * Node 4 is honest, and a member of both ledgers. Each of its syncs takes a block, which the long
+   * failover timeout tolerates, and a refund needs three commits.
+   */
+  @Test
+  void refundArrivesInTimeBesideAMemberWithASlowDisk() {
+    Scenario scenario = createScenarioWithLongTimeout(7, 3);
+    scenario.faults.slowDisk(4, 10_500_000, Scenario.UNTIL_HEALED);
+    scenario.simulation.runBlocks(1.5);
+    Address payer = scenario.getWallet(2);
+    scenario.wallets.sendPayment(
+        payer, scenario.wallets.getAddress(3, Topology.WALLETS_PER_LEDGER), 100);
+    scenario.simulation.runBlocks(DEADLINE_BLOCKS);
+    List<EntryType> typesAtDeadline = listEntryTypes(scenario, payer);
+    scenario.simulation.runBlocks(2);
+    assertThat(listEntryTypes(scenario, payer)).contains(EntryType.REFUND);
+    assertThat(scenario.simulation.getModel().getOpenBugs()).containsExactly("j31-slow-minority");
+
+    expectFailure(
+        "j31-slow-minority", () -> assertThat(typesAtDeadline).contains(EntryType.REFUND));
   }
 
   /**

@@ -193,7 +193,8 @@ public final class FailureDetector {
     if (isLeaderUnreachable()) {
       return isLeaderDisconnected ? Reason.DISCONNECTED : Reason.TIMEOUT;
     }
-    if (!progress.isTiming(epoch, view) || isLeaderStarting()) {
+    // A leader whose updates commit has started, whatever its heartbeats claim.
+    if (!progress.isTiming(epoch, view) || (isLeaderStarting() && !progress.isCommitting())) {
       return null;
     }
     if (progress.isWorkNeglected()) {

@@ -70,11 +70,15 @@ public final class RepairServer {
     return new PeerMessage.SignedCursor(peer, cursor, context.signRecord(cursor));
   }
 
-  /** Queues the request of node, which is a participant of the request's peer ledger. */
+  /**
+   * Queues the request of node, which is a participant of the request's peer ledger. That ledger
+   * needs messages only to select a base, while it is frozen or stalled, and to repair one.
+   */
   public void onFetchMessages(int node, PeerMessage.FetchMessages request) {
     LedgerRecord peer = context.chain().findLedger(request.peerLedger());
     if (peer == null
         || (peer.takeover() == null
+            && !context.leaders().getStallWatcher().isStalled(peer.id())
             && !context.leaders().getFreezeHistory().getNewestFreeze(peer).isDeclared())) {
       return;
     }

@@ -50,9 +50,7 @@ public final class DeclaredLosses implements CommittedUpdateListener, Simulation
   public void recordStores() {
     histories.values().forEach(history -> history.forEach(update -> update.holders().clear()));
     for (SimulatedNode node : world.getNodes()) {
-      List<Store> stores = new ArrayList<>(node.getDisk().listQuarantinedStores());
-      stores.add(node.getDisk().getTolerantView());
-      for (Store store : stores) {
+      for (Store store : node.getDisk().listStores()) {
         histories.forEach(
             (ledger, history) -> {
               LedgerLog log = new LedgerLog(store, ledger);

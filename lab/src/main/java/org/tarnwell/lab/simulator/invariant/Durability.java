@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.ledger.EntryChecks;
@@ -39,7 +40,9 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
 
 /**
  * P1. An update counts as committed from the moment that a majority of co-signatures, or all
@@ -104,6 +107,20 @@ public final class Durability implements SimulationObserver {
     UpdateId id = proof.getHeader().computeId();
     if (!isCommitted(id)) {
       throw new InvariantViolation(NAME, "a wallet accepted update=%s, which is not committed", id);
+    }
+  }
+
+  /**
+   * Commits the updates that the nodes' stores certify. A leading member sends neither its own
+   * signature nor the certificate at once, so a crash can hide a commit from the messages.
+   */
+  public void recordStoredCertificates() {
+    for (SimulatedNode node : world.getNodes()) {
+      for (Store store : node.getDisk().listStores()) {
+        for (int ledger = 0; ledger < ledgers.size(); ledger++) {
+          recordCertificate(new LedgerLog(store, ledger).findLastCertificate(Integer.MAX_VALUE));
+        }
+      }
     }
   }
 

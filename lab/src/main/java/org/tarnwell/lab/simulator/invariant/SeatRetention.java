@@ -274,6 +274,8 @@ public final class SeatRetention implements SimulationObserver {
         || (!isNew && epoch.listMembers().equals(seats.members))) {
       return;
     }
+    // An earlier epoch of this block may have seated the members.
+    markRemovableMembers(epoch.ledger(), seats);
     for (int member : seats.members) {
       if (isNew
           && epoch.findSeat(member) == null

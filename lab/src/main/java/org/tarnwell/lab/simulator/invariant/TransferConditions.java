@@ -3,9 +3,11 @@ package org.tarnwell.lab.simulator.invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -15,7 +17,6 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.replication.host.NodeStatus;
 
@@ -53,8 +54,13 @@ final class TransferConditions {
     this.hasResult = hasResult;
   }
 
+  /** A commit shows a live ledger only if some participant can receive a majority's signatures. */
   void recordCommit(Header header) {
-    lastCommits.put(header.ledger(), new Commit(header.epoch(), world.getLoop().getTimeMicros()));
+    int ledger = header.ledger();
+    if (world.getChain().listParticipants(ledger).stream()
+        .anyMatch(node -> world.getNode(node).isRunning() && reachesMajority(node, ledger))) {
+      lastCommits.put(ledger, new Commit(header.epoch(), world.getLoop().getTimeMicros()));
+    }
   }
 
   /** Discards the conditions that were computed at an earlier time. */
@@ -66,34 +72,52 @@ final class TransferConditions {
 
   /** Returns whether request is decided or expired, or a ledger has no honest majority. */
   boolean hasEnded(TransferRoute route, @Nullable Request request) {
-    return route
-            .streamLedgers()
-            .anyMatch(ledger -> ledger >= world.getChainLedgerCount() || model.isCaptured(ledger))
+    return isOutOfScope(route)
         || (request != null
             && (hasResult.test(request) || world.getChain().getHeight() > request.expiry()));
   }
 
+  private boolean isOutOfScope(TransferRoute route) {
+    return route
+        .streamLedgers()
+        .anyMatch(ledger -> ledger >= world.getChainLedgerCount() || model.isCaptured(ledger));
+  }
+
+  /** The rows of a request are debited together, so until then each depends on all their routes. */
+  private static Stream<TransferRoute> streamRoutes(
+      TransferRoute route, @Nullable Request request) {
+    return request == null
+        ? Stream.of(route)
+        : request.action().listRecipients().stream()
+            .map(recipient -> new TransferRoute(route.source(), recipient.ledger()));
+  }
+
   /**
-   * Returns whether both ledgers have a live operator, neither repairs the loss of a commit, and a
+   * Returns whether the ledgers have live operators, none repairs the loss of a commit, and a
    * wallet that has yet to be debited reaches its quorum.
    */
   boolean isPromised(TransferRoute route, @Nullable Request request) {
-    return route.streamLedgers().allMatch(ledger -> getCondition(ledger).isLive())
-        && !getReferenceLedger.apply(route.source()).isChannelHeld(route.destination())
-        && !getReferenceLedger.apply(route.destination()).isChannelHeld(route.source())
+    return streamRoutes(route, request).allMatch(this::isRouteLive)
         && (request == null
-            || (reachesMajority(world.getNetwork().getWalletEndpoint(), route.source())
-                // A split needs the ledgers of all its rows.
-                && request.action().listRecipients().stream()
-                    .map(Address::ledger)
-                    .allMatch(
-                        ledger ->
-                            ledger < world.getChainLedgerCount()
-                                && !model.isCaptured(ledger)
-                                && getCondition(ledger).isLive())));
+            || reachesMajority(world.getNetwork().getWalletEndpoint(), route.source()));
+  }
+
+  private boolean isRouteLive(TransferRoute route) {
+    return !isOutOfScope(route)
+        && route.streamLedgers().allMatch(ledger -> getCondition(ledger).isLive())
+        && !getReferenceLedger.apply(route.source()).isChannelHeld(route.destination())
+        && !getReferenceLedger.apply(route.destination()).isChannelHeld(route.source());
   }
 
   @Nullable String findOpenBug(TransferRoute route, @Nullable Request request) {
+    return streamRoutes(route, request)
+        .map(rowRoute -> findRouteBug(rowRoute, request))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String findRouteBug(TransferRoute route, @Nullable Request request) {
     if (sampledPartitions.computeIfAbsent(route, this::isPartitioned)) {
       return "j23-deadline-across-partition";
     }
@@ -186,7 +210,13 @@ final class TransferConditions {
     if (honest.size() < epoch.members().size()) {
       return "late-transfer-in-random-seeds";
     }
-    return isPaused ? "j28-minority-pauses-ledger" : null;
+    if (isPaused) {
+      return "j28-minority-pauses-ledger";
+    }
+    return honest.stream().filter(member -> !world.getNode(member).isDiskStalled()).count()
+            < voteThreshold
+        ? "j31-slow-minority"
+        : null;
   }
 
   /**

@@ -336,4 +336,11 @@ public final class SimulatedDisk implements Store {
     }
     unsyncedWrites.clear();
   }
+
+  /** Returns the replaced stores, and a tolerant view of the live one. */
+  public List<Store> listStores() {
+    List<Store> stores = new ArrayList<>(listQuarantinedStores());
+    stores.add(getTolerantView());
+    return stores;
+  }
 }
