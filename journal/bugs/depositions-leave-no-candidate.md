@@ -15,6 +15,11 @@ The account backs the seat, as it does after a returned stake: one stake cannot 
 **Rejected.** The design review proposed to keep every operator eligible that has redeemed its stake. That would draw stopped nodes, and lock the account of an operator that has left, since a seat without a candidate stays with its holder.
 It also misses an operator whose stake was forfeited. A quorum of 3 that commits with 2 votes is [unsafe](../commit-rule.md).
 
+**Two faults of the first version,** found by a tester on real processes:
+
+- `unreachable-standby-keeps-seat`: a standby that reached the chain but no peer stalled every ledger for good, because a redraw with too few candidates retained it. A redraw now vacates an account-backed seat, so the ledger's operator or another standby takes it. Test: `StandbyTest.redrawRetainsNoStandby`.
+- `former-resigner-never-stands-by`: one resignation counted forever. A later stake now supersedes it. Test: `TransactionSubmitterTest.resignationOfAnInheritedLedgerDoesNotCountAfterADeposition`.
+
 **What remains.** An operator whose account holds less than one stake has nothing to lose, and gets no seat.
 
 **Tests.** `SeatScenariosTest.deadMemberIsReplacedAfterMostOperatorsWereDeposed`, `StandbyTest`, and `ChainAdmissionTest.registeredOutsiderChangesItsAddressesButOpensNoLedger`.

@@ -58,6 +58,25 @@ class StandbyTest {
     network.submitInvalid(createPayment(network, TestNetwork.ACCOUNT_BALANCE));
   }
 
+  /** Standby 0 reaches the chain, but does not vote. */
+  @Test
+  void redrawRetainsNoStandby() {
+    TestNetwork network = deposeOperator(4);
+    network.commitTransactions(network.createAccuse(1, 3, Accusation.Kind.ABSENCE));
+    network.createBlocks(4);
+    network.commitTransactions(network.createPresence(0));
+    network.commitTransactions(network.createPresence(3));
+    network.commitTransactions(network.createHandover(1));
+    assertThat(network.listMembers(1)).contains(0);
+
+    for (int stall = 0; stall < 2; stall++) {
+      network.commitTransactions(network.createFreeze(1, 3, Verdict.BLAMELESS));
+      network.createBlocks(4);
+    }
+
+    assertThat(network.listSeats(1)).containsExactly(1, 2, 3);
+  }
+
   @Test
   void burnsAStakeOfAStandbyThatCheats() {
     TestNetwork network = deposeOperator(5);

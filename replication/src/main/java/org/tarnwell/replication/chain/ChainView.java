@@ -54,6 +54,7 @@ public final class ChainView implements ChainReader {
   private static final int WITNESS_SET_ROWS = 12;
   private static final int LOST_MEMBER_ROWS = 13;
   private static final int DECLARED_BASE_ROWS = 23;
+  private static final int STAKE_HEIGHT_ROWS = 39;
 
   /** A chain height. */
   public record Height(long value) {}
@@ -163,6 +164,7 @@ public final class ChainView implements ChainReader {
     storeFreezeRecords(
         checkpoint.witnessSets(), checkpoint.lostMembers(), checkpoint.declaredBases());
     capacity.applyRecords(checkpoint.capacity());
+    recordStakes(checkpoint.operators(), checkpoint.getHeight());
     recordResignations(checkpoint.resignedOperators(), checkpoint.getHeight());
     skippedBlocks.addSkipped(nextHeight, checkpoint.getHeight());
     storeBlock(checkpoint.lastBlock(), Hashing.hashRecord(checkpoint.lastBlock().block()));
@@ -193,6 +195,7 @@ public final class ChainView implements ChainReader {
     storeFreezeRecords(
         block.witnessSets(), block.lostMembers(), BlockChanges.listDeclaredBases(block));
     capacity.applyRecords(block.capacity());
+    recordStakes(block.operators(), block.height());
     recordResignations(BlockChanges.listResignedOperators(block.ledgers(), this), block.height());
     BlockChanges.groupTransfers(block)
         .forEach(
@@ -375,14 +378,32 @@ public final class ChainView implements ChainReader {
     return isSigned;
   }
 
-  private void recordResignations(List<Integer> resignedOperators, long height) {
-    for (int operator : resignedOperators) {
-      rows.putRow(
-          Height.class, Table.BLOCK.createKey(RESIGNATION_ROWS, operator), new Height(height));
+  /** A stake supersedes every resignation up to height, also one that is read later. */
+  private void recordStakes(List<OperatorRecord> changedOperators, long height) {
+    for (OperatorRecord operator : changedOperators) {
+      if (operator.stakedLedgerCount() > 0) {
+        rows.putRow(
+            Height.class,
+            Table.BLOCK.createKey(STAKE_HEIGHT_ROWS, operator.id()),
+            new Height(height));
+        rows.deleteRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator.id()));
+      }
     }
   }
 
-  /** Returns whether any applied block shows a resignation of operator. */
+  private void recordResignations(List<Integer> resignedOperators, long height) {
+    for (int operator : resignedOperators) {
+      Height staked =
+          rows.findRow(Height.class, Table.BLOCK.createKey(STAKE_HEIGHT_ROWS, operator));
+      if (Objects.requireNonNull(findOperator(operator)).stakedLedgerCount() == 0
+          && (staked == null || staked.value() < height)) {
+        rows.putRow(
+            Height.class, Table.BLOCK.createKey(RESIGNATION_ROWS, operator), new Height(height));
+      }
+    }
+  }
+
+  /** Returns whether operator has resigned its last staked ledger, and has had no stake since. */
   boolean hasResigned(int operator) {
     return rows.hasRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator));
   }

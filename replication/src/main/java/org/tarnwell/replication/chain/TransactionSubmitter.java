@@ -144,7 +144,9 @@ public final class TransactionSubmitter {
     submitSuccessionFromReserve(operator);
   }
 
-  /** Returns whether the newest epoch of ledger lacks self and keeps a member that cannot vote. */
+  /**
+   * Returns whether the newest epoch of ledger lacks self and has a seat that may need a holder.
+   */
   private boolean needsStandby(LedgerRecord ledger, int self) {
     EpochRecord epoch =
         Objects.requireNonNull(
@@ -152,7 +154,7 @@ public final class TransactionSubmitter {
     return !epoch.listParticipants().contains(self)
         && epoch.listMembers().stream()
             .map(member -> Objects.requireNonNull(chain.findOperator(member)))
-            .anyMatch(member -> member.absent() || member.convicted());
+            .anyMatch(member -> !member.isEligible());
   }
 
   private void submitRedemptions(LedgerRecord ledger, int self) {

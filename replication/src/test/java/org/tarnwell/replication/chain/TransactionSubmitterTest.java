@@ -195,6 +195,22 @@ class TransactionSubmitterTest {
   }
 
   @Test
+  void resignationOfAnInheritedLedgerDoesNotCountAfterADeposition() {
+    fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    fixture.runSubmitters(8, _ -> true, id -> id == 5);
+    assertThat(fixture.getEpoch(0).operator()).isEqualTo(5);
+    fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    fixture.runSubmitters(8, _ -> true, id -> id == 4);
+    assertThat(fixture.getEpoch(0).operator()).isEqualTo(4);
+    fixture.submitAccusations(5, 5, Accusation.Kind.SILENCE);
+    fixture.runSubmitters(8, _ -> true, _ -> true);
+
+    assertThat(fixture.view.findOperator(5).stakedLedgerCount()).isZero();
+    assertThat(fixture.view.hasResigned(5)).isFalse();
+    assertThat(fixture.view.hasResigned(0)).isTrue();
+  }
+
+  @Test
   void resignedOperatorPassesItsTurnAlsoAsTheLastResort() {
     fixture.requestEpoch(5, EpochRequest.Kind.RESIGN);
     fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
