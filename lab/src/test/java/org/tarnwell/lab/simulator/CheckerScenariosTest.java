@@ -92,6 +92,25 @@ class CheckerScenariosTest {
     assertThatThrownBy(() -> scenario.simulation.runBlocks(5)).hasMessageStartingWith("Atomicity");
   }
 
+  /** Ledger 0 certifies its updates over links that have 1 ms of extra delay. */
+  @Test
+  void delayInsideAQuorumDoesNotStopTheTransferDeadline() {
+    Scenario scenario = new Scenario(createTopology(12), 1);
+    List<Integer> participants = List.of(0, 1, 2, 3);
+    scenario.faults.delayLinks(participants, participants, 1000, Scenario.UNTIL_HEALED);
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((sender, recipient, _) -> sender < 4 && recipient >= 4 && recipient < 8);
+    scenario.sendPayment(0, 4, 100);
+
+    scenario.simulation.runBlocks(5);
+
+    assertThat(scenario.simulation.getModel().getOpenBugs())
+        .containsExactly("j23-deadline-across-partition");
+  }
+
   private static SimulatedRequest sendSplit(Scenario scenario, int source, int... destinations) {
     return scenario.wallets.submitRequest(
         scenario.wallets.signMultiTransfer(

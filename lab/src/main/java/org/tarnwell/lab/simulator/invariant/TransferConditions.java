@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,15 +31,17 @@ final class TransferConditions {
 
   private static final int REPAIR_BLOCKS = 3;
 
-  private record Commit(int epoch, long timeMicros) {}
+  private record Commit(int epoch, long height, long timeMicros) {}
 
-  private record LedgerCondition(boolean isLive, boolean isBackfilling, @Nullable String openBug) {}
+  private record LedgerCondition(
+      boolean isLive, boolean isPaused, boolean isBackfilling, @Nullable String openBug) {}
 
   private final World world;
   private final FaultModel model;
   private final IntFunction<Ledger> getReferenceLedger;
   private final Predicate<Request> hasResult;
   private final Map<Integer, Commit> lastCommits = new HashMap<>();
+  private final Map<Integer, List<Commit>> uncollectedCommits = new HashMap<>();
   private final Map<Integer, NodeStatus> sampledStatuses = new HashMap<>();
   private final Map<Integer, LedgerCondition> sampledLedgers = new HashMap<>();
   private final Map<TransferRoute, Boolean> sampledPartitions = new HashMap<>();
@@ -54,12 +57,34 @@ final class TransferConditions {
     this.hasResult = hasResult;
   }
 
-  /** A commit shows a live ledger only if some participant can receive a majority's signatures. */
+  /** Without healthy links to a majority, a commit counts once a participant has certified it. */
   void recordCommit(Header header) {
     int ledger = header.ledger();
+    Commit commit = new Commit(header.epoch(), header.height(), world.getLoop().getTimeMicros());
     if (world.getChain().listParticipants(ledger).stream()
         .anyMatch(node -> world.getNode(node).isRunning() && reachesMajority(node, ledger))) {
-      lastCommits.put(ledger, new Commit(header.epoch(), world.getLoop().getTimeMicros()));
+      lastCommits.put(ledger, commit);
+      uncollectedCommits.remove(ledger);
+    } else {
+      uncollectedCommits.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(commit);
+    }
+  }
+
+  private void recordCollectedCommits(EpochRecord epoch) {
+    List<Commit> commits = uncollectedCommits.get(epoch.ledger());
+    if (commits == null) {
+      return;
+    }
+    long certifiedHeight =
+        epoch.listParticipants().stream()
+            .map(node -> findReplica(node, epoch.ledger()))
+            .filter(Objects::nonNull)
+            .mapToLong(NodeStatus.ReplicaStatus::certifiedHeight)
+            .max()
+            .orElse(0);
+    commits.removeIf(commit -> commit.epoch() < epoch.epoch());
+    while (!commits.isEmpty() && commits.getFirst().height() <= certifiedHeight) {
+      lastCommits.put(epoch.ledger(), commits.removeFirst());
     }
   }
 
@@ -109,8 +134,14 @@ final class TransferConditions {
         && !getReferenceLedger.apply(route.destination()).isChannelHeld(route.source());
   }
 
+  /** Another row defers the debit only if its destination is paused or unreachable. */
   @Nullable String findOpenBug(TransferRoute route, @Nullable Request request) {
     return streamRoutes(route, request)
+        .filter(
+            rowRoute ->
+                rowRoute.equals(route)
+                    || getCondition(rowRoute.destination()).isPaused()
+                    || sampledPartitions.computeIfAbsent(rowRoute, this::isPartitioned))
         .map(rowRoute -> findRouteBug(rowRoute, request))
         .filter(Objects::nonNull)
         .findFirst()
@@ -161,12 +192,13 @@ final class TransferConditions {
    */
   private LedgerCondition computeCondition(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    recordCollectedCommits(epoch);
     Commit commit = lastCommits.get(ledger);
     if (epoch.state() != EpochRecord.State.ACTIVE
         || commit == null
         || commit.epoch() < epoch.epoch()
         || isAskingPeers(ledger)) {
-      return new LedgerCondition(false, false, null);
+      return new LedgerCondition(false, true, false, null);
     }
     boolean isBackfilling =
         !hasMajority(
@@ -189,6 +221,7 @@ final class TransferConditions {
                 .anyMatch(node -> world.getNode(node).getStartMicros() > commit.timeMicros());
     return new LedgerCondition(
         isLive,
+        isPaused,
         isBackfilling,
         awaitsDeadNode
             ? "restarts-beside-dead-member-pause-ledger"
@@ -213,8 +246,9 @@ final class TransferConditions {
     if (isPaused) {
       return "j28-minority-pauses-ledger";
     }
-    return honest.stream().filter(member -> !world.getNode(member).isDiskStalled()).count()
-            < voteThreshold
+    long syncingCount =
+        honest.stream().filter(member -> !world.getNode(member).isDiskStalled()).count();
+    return syncingCount < voteThreshold && syncingCount >= epoch.getThresholds().majority()
         ? "j31-slow-minority"
         : null;
   }
