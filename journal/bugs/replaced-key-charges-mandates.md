@@ -35,7 +35,8 @@ A later script, `announced-rotations-displace-stolen-key`, pushed the stolen key
 - A key that a rotation installed before format 5 is announced only once it has signed a request of its wallet in format 5. A recovery before that leaves it its grants: the state has no evidence that it was the wallet's.
 - Through a second wallet, a thief can still stop or end a grant whose payee is not the recovered wallet. The payer's ledger cannot tell which wallet the payer meant.
 - A ledger forgets a notice on which no grant depends after about 8,192 later ones, and a grant that is made for that key afterwards works for it.
+- A full channel to a ledger that is down refuses the notice (a tester's `full-channel-refuses-key-notice`; a thief needs 96 splits). `recover` exits with 4, and the replaced key charges there until its repeat. Room reserved for notices could be filled by other wallets' notices, and one delivery must drain the backlog; no fix was built.
 - A succession holds 64 keys. If 46 earlier ones still have grants, as after an earlier theft, a thief's rotations can push the next stolen key out.
 - A client of release 0.4 announces nothing. The next rotation by a newer one does.
 
-**Tests.** `KeySuccessionTest`, with expected failures for the first three; `GrantsIT`; `grants.test.ts`.
+**Tests.** `KeySuccessionTest`, with expected failures for the first four; `GrantsIT`; `grants.test.ts`.

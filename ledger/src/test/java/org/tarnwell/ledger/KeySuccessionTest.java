@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
@@ -318,6 +319,26 @@ final class KeySuccessionTest {
     applyAction(shop, RECOVERY_KEY, new Action.SetSigningKey(NEW_KEY));
     applyAction(shop, NEW_KEY, new Action.AnnounceKey(ledger.id));
     assertThat(shopLedger.operator.getOutboundSequence(ledger.id)).isEqualTo(1);
+  }
+
+  @Test
+  void noticeIsQueuedBehindAFullChannel() {
+    upgradeLedgers();
+    for (int sent = 0; sent < Limits.MAX_CHANNEL_BACKLOG; sent += Limits.MAX_UPDATE_ENTRIES) {
+      shopLedger.applyEntries(
+          Stream.generate(() -> shopLedger.createTransfer(1, payer, 1))
+              .limit(Limits.MAX_UPDATE_ENTRIES)
+              .toArray(Entry[]::new));
+    }
+    assertThat(shopLedger.operator.getMaxChannelBacklog()).isEqualTo(Limits.MAX_CHANNEL_BACKLOG);
+    applyAction(shop, RECOVERY_KEY, new Action.SetSigningKey(NEW_KEY));
+
+    Admission admission =
+        shopLedger.offerEntry(
+            shopLedger.createRequest(shop, NEW_KEY, new Action.AnnounceKey(ledger.id)));
+
+    expectFailure(
+        "replaced-key-charges-mandates", () -> assertThat(admission).isEqualTo(Admission.APPLIED));
   }
 
   @Test
