@@ -481,6 +481,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [long-history-blocks-refund-and-deposit](bugs/long-history-blocks-refund-and-deposit.md): In a long history, a refund or deposit timed out at every repeat
 - [longer-discarded-branch-forfeits-stake](bugs/longer-discarded-branch-forfeits-stake.md): After the repair of a chain fork, a running operator forfeited its ledger and stake
 - [longer-live-store-hides-later-branch](bugs/longer-live-store-hides-later-branch.md): A longer live store hid a later branch in a node's replaced store
+- [lookup-fails-after-outage](bugs/lookup-fails-after-outage.md): A payment whose id lookup waits through a stall fails when the ledger resumes
 - [lost-capture-race-reports-conflict](bugs/lost-capture-race-reports-conflict.md): A final capture that loses the race for its key reports a conflict
 - [lost-debit-stalls-ledger](bugs/lost-debit-stalls-ledger.md): The loss of every copy of an update that others processed stalled the ledger, or broke its channel
 - [lost-operators-has-no-effect](bugs/lost-operators-has-no-effect.md): `lost_operators` does nothing

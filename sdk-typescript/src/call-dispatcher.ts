@@ -2,6 +2,7 @@ import { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
 import type { HttpTransport } from "./http.js";
 import { LedgerRouter } from "./ledger-router.js";
+import type { LookupHistory } from "./lookup-history.js";
 import { type PollSpecification, pollMembers } from "./member-poll.js";
 import { isAllowedNodeUrl } from "./node-urls.js";
 import { type AnswerOf, type CallSpecification, PendingCall } from "./pending-call.js";
@@ -33,8 +34,8 @@ export class CallDispatcher {
     return pollMembers(specification, this.#getRouter(specification.ledger), signal);
   }
 
-  getPollRefusalTimeMs(ledger: number): number {
-    return this.#getRouter(ledger).pollRefusedAtMs;
+  getLookupHistory(ledger: number): LookupHistory {
+    return this.#getRouter(ledger).lookupHistory;
   }
 
   waitForRoute(ledger: number, signal: AbortSignal): Promise<ChainFact_Route> {

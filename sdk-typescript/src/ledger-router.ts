@@ -3,6 +3,7 @@ import type { ChainClient } from "./chain-client.js";
 import { DeferredTransfers } from "./deferred-transfers.js";
 import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
 import { LeaderTracker } from "./leader-tracker.js";
+import { LookupHistory } from "./lookup-history.js";
 import { listParticipants } from "./route-updates.js";
 import type { Call, ChainFact_Route } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
@@ -12,8 +13,7 @@ const MAX_ESCALATED_CALLS = 64;
 
 /** The participants of one ledger that may be contacted, and the state that its calls share. */
 export class LedgerRouter {
-  /** When a majority of the members last refused a poll as overloaded. */
-  pollRefusedAtMs = Number.NEGATIVE_INFINITY;
+  readonly lookupHistory: LookupHistory;
   readonly tracker = new LeaderTracker();
   readonly deferredTransfers = new DeferredTransfers();
   /** By operator id, for the current and the pending epoch. */
@@ -28,7 +28,9 @@ export class LedgerRouter {
     private readonly findSender: (apiUrl: string) => BatchSender | undefined,
     /** Called when a node answers expiry_too_far for a read credential. */
     readonly onCredentialRefused: () => void,
-  ) {}
+  ) {
+    this.lookupHistory = new LookupHistory(chain.network.blockIntervalMs);
+  }
 
   /** Returns the cached route, and refreshes it in the background if it is older than maxAgeMs. */
   findRoute(maxAgeMs?: number): ChainFact_Route | undefined {

@@ -1,6 +1,8 @@
 import { hasProblemCode, ProblemError, requireProof, TimeoutError } from "./errors.js";
 import { hashVariant } from "./hashing.js";
 import type { LedgerRouter } from "./ledger-router.js";
+import { getOverloadPeriodMs } from "./lookup-history.js";
+import { showsFullCapacity } from "./payment-deadline.js";
 import type { Answer, Call, Credential, EpochRecord, Seat, Statement } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
 import { addAbortCallback, waitForDelay } from "./timeouts.js";
@@ -47,6 +49,8 @@ export async function pollMembers(
   const escalate = "onResult" in specification;
   const { chain } = router;
   const { networkId, blockIntervalMs } = chain.network;
+  // A longer interval between refusals would count as an outage.
+  const maxDelayMs = Math.min(blockIntervalMs / 2, getOverloadPeriodMs(blockIntervalMs) / 4);
   const cancelFunctionsByMember = new Map<number, () => void>();
   const unauthorizedMembers = new MemberTally();
   const overloadedMembers = new MemberTally();
@@ -73,8 +77,8 @@ export async function pollMembers(
     } catch (error) {
       lastFailure = error;
       specification.onFailure?.(error);
-      if (hasProblemCode(error, "overloaded") && overloadedMembers.addMember(seat.operator, epoch))
-        router.pollRefusedAtMs = performance.now();
+      if (showsFullCapacity(error) && overloadedMembers.addMember(seat.operator, epoch))
+        router.lookupHistory.recordRefusal();
       if (hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
       if (
         hasProblemCode(error, "unauthorized") &&
@@ -106,7 +110,7 @@ export async function pollMembers(
           ),
         );
       }
-      const delayMs = Math.min(blockIntervalMs / 2, 100 * 2 ** roundIndex);
+      const delayMs = Math.min(maxDelayMs, 100 * 2 ** roundIndex);
       await waitForDelay(delayMs, stopPolling.signal);
     }
   } finally {

@@ -1,21 +1,21 @@
 // Ends a payment within 3 blocks under overload (docs/client-calls.md, "The deadline").
 import { hasProblemCode, OverloadedError } from "./errors.js";
+import { getOverloadPeriodMs, type LookupHistory } from "./lookup-history.js";
 import type { CallObserver } from "./pending-call.js";
 import { runWithTimeout, waitForDelay } from "./timeouts.js";
 
-/** Queues do not shrink with the block interval. */
-const MIN_PERIOD_MS = 4000;
 const ABOVE_RATE = "destination_unavailable: the recipient's ledger is above its rate";
 const STALLED_QUEUE = "overloaded: the ledger is stalled, and its queue is full";
 
 /** Whether a node claims that ledgers which commit have no capacity for the call. */
-function showsFullCapacity(error: unknown): boolean {
+export function showsFullCapacity(error: unknown): boolean {
   if (hasProblemCode(error, "overloaded")) return error.message !== STALLED_QUEUE;
   return hasProblemCode(error, "destination_unavailable") && error.message === ABOVE_RATE;
 }
 
 /** A payment's signature expires early, and is renewed unless an overload has delayed it. */
 export class PaymentDeadline implements CallObserver {
+  readonly #startedAtMs = performance.now();
   readonly #periodMs: number;
   /** The last early signature is valid through the block of this time. */
   readonly #lastBlockAtMs: number;
@@ -28,26 +28,30 @@ export class PaymentDeadline implements CallObserver {
   #deferredAtMs?: number;
 
   constructor(private readonly blockIntervalMs: number) {
-    this.#periodMs = Math.max(blockIntervalMs, MIN_PERIOD_MS);
-    this.#lastBlockAtMs = performance.now() + 1.5 * this.#periodMs;
+    this.#periodMs = getOverloadPeriodMs(blockIntervalMs);
+    this.#lastBlockAtMs = this.#startedAtMs + 1.5 * this.#periodMs;
   }
 
   get cancellationTimeoutMs(): number {
     return this.#periodMs / 4;
   }
 
-  /** Fails lookUp, which precedes the signature, once the members' overload has made it late. */
-  limitLookup<T>(
+  /** Fails lookUp, which precedes the signature, once only the members' overload has delayed it. */
+  async limitLookup<T>(
     lookUp: (signal: AbortSignal) => Promise<T>,
-    getRefusalTimeMs: () => number,
+    history: LookupHistory,
     parent: AbortSignal,
   ): Promise<T> {
-    return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
+    const hasWaitedThroughOutage = () =>
+      history.getLastOutageEndMs() - this.#startedAtMs >= this.#periodMs / 2;
+    const result = await runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       const lookup = lookUp(signal);
       const watchRefusals = async () => {
         await waitForDelay(this.#periodMs, signal);
-        while (!signal.aborted) {
-          if (performance.now() - getRefusalTimeMs() < this.#periodMs / 2)
+        while (!signal.aborted && !hasWaitedThroughOutage()) {
+          const nowMs = performance.now();
+          const followsOutage = nowMs - history.getLastOutageEndMs() < 2 * this.#periodMs;
+          if (!followsOutage && nowMs - history.lastRefusalMs < this.#periodMs / 2)
             throw new OverloadedError();
           await waitForDelay(this.#periodMs / 4, signal);
         }
@@ -55,6 +59,9 @@ export class PaymentDeadline implements CallObserver {
       };
       return Promise.race([lookup, watchRefusals()]);
     });
+    history.recordAnswer();
+    this.#isInterrupted ||= hasWaitedThroughOutage();
+    return result;
   }
 
   /** Returns an expiry from minExpiry to maxExpiry, for a signature at chainHeight. */

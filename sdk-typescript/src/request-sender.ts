@@ -197,9 +197,9 @@ export class RequestSender {
     try {
       const createRequest = (signal: AbortSignal) =>
         this.#createIfUnused(submission, signal, allowsNonce);
-      const getRefusalTimeMs = () => this.client.dispatcher.getPollRefusalTimeMs(this.#ledger);
+      const history = this.client.dispatcher.getLookupHistory(this.#ledger);
       request = await (isPayment && !isNewId && !allowsNonce
-        ? deadline.limitLookup(createRequest, getRefusalTimeMs, signal)
+        ? deadline.limitLookup(createRequest, history, signal)
         : createRequest(signal));
     } catch (cause) {
       // An earlier call may have sent the id.

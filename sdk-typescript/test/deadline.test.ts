@@ -57,7 +57,7 @@ function createHead(chainHeight: bigint): Answer {
 function createPayer(
   refuseCall: (call: LedgerCall) => Answer,
   isLast: (request: Request) => boolean = () => false,
-  lookupRefusal?: Answer,
+  findLookupRefusal?: (chainHeight: bigint) => Answer | undefined,
 ) {
   const key = createKey(ledger);
   const startMs = performance.now();
@@ -70,6 +70,7 @@ function createPayer(
     const chainHeight = getHeight();
     if (call.kind === "get_head") return createHead(chainHeight);
     if (call.kind === "get_absence") {
+      const lookupRefusal = findLookupRefusal?.(chainHeight);
       if (lookupRefusal) return lookupRefusal;
       const { address } = wallet;
       const statement = { kind: "absence", wallet: address, ids: call.ids, chainHeight } as const;
@@ -144,10 +145,25 @@ describe("the deadline of a payment", { concurrency: true }, () => {
   });
 
   test("overloaded members end a payment whose id they cannot look up", async () => {
-    const { wallet, payment, requests } = createPayer(() => OVERLOADED, undefined, OVERLOADED);
+    const { wallet, payment, requests } = createPayer(
+      () => OVERLOADED,
+      undefined,
+      () => OVERLOADED,
+    );
     const id = crypto.randomUUID();
     await assert.rejects(wallet.sendPayment({ ...payment, id }), OverloadedError);
     assert.deepEqual(requests, []);
+  });
+
+  test("a lookup that waits through an outage outlasts the refusals at its end", async () => {
+    const { wallet, payment, listTransferExpiries, signal } = createPayer(
+      () => OVERLOADED,
+      () => true,
+      (height) => [createProblem("unavailable"), OVERLOADED][Number(height - START_HEIGHT)],
+    );
+    const id = crypto.randomUUID();
+    assert.equal((await wallet.sendPayment({ ...payment, id }, { signal })).status, "unknown");
+    assert.ok((listTransferExpiries()[0] ?? 0n) >= LATEST_EXPIRY);
   });
 
   const otherDelays: Record<string, (call: LedgerCall) => Answer> = {

@@ -29,7 +29,7 @@ final class LedgerWindows {
 
   private final Semaphore cancellationPermits = new Semaphore(MAX_CANCELLATIONS);
 
-  private volatile long lastPollRefusalNs = System.nanoTime() - Long.MAX_VALUE / 4;
+  private final ServiceHistory lookupHistory;
 
   private record SubmissionQueue(CallWindow window, ServiceHistory history) {}
 
@@ -41,6 +41,7 @@ final class LedgerWindows {
             new CallWindow(executor),
             new ServiceHistory(timing.getMinOutageNs(), System.nanoTime()));
     reads = new CallWindow(executor);
+    lookupHistory = new ServiceHistory(timing.getMinOutageNs(), System.nanoTime());
   }
 
   /** Returns the window of call, or null if it creates no work for the quorum. */
@@ -56,13 +57,9 @@ final class LedgerWindows {
     return cancellationPermits;
   }
 
-  /** Notes that a majority of the members has refused a poll as overloaded. */
-  void recordPollRefusal(long nowNs) {
-    lastPollRefusalNs = nowNs;
-  }
-
-  boolean hasPollRefusalSince(long timeNs) {
-    return lastPollRefusalNs - timeNs >= 0;
+  /** Returns the history of payments' completed lookups, and of polls that a majority refused. */
+  ServiceHistory getLookupHistory() {
+    return lookupHistory;
   }
 
   /** Returns the history of the window in which action waits. */

@@ -180,9 +180,14 @@ final class MemberPoller {
           lastFailure = member.url() + ": " + failure;
         }
         unauthorizedCount += code == ProblemCode.UNAUTHORIZED ? 1 : 0;
-        if (code == ProblemCode.OVERLOADED
+        if (answer instanceof Answer.Problem problem
+            && problem.showsFullCapacity()
             && ++overloadedCount == epoch.getThresholds().majority()) {
-          caller.getDirectory(epoch.ledger()).getWindows().recordPollRefusal(System.nanoTime());
+          caller
+              .getDirectory(epoch.ledger())
+              .getWindows()
+              .getLookupHistory()
+              .recordRefusal(System.nanoTime());
         }
         isTooLarge |= code == ProblemCode.TOO_LARGE && call instanceof Call.GetAbsence;
         isComplete = ++answerCount == epoch.members().size();

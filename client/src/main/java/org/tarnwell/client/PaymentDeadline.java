@@ -53,20 +53,37 @@ final class PaymentDeadline {
 
   /** Returns until when the payment may wait unsigned. The backlog of an outage gets longer. */
   long getSigningDeadlineNs(long nowNs) {
-    long outageEndNs = windows.getHistory(action).getLastOutageEndNs(nowNs);
-    return startNs + Math.max(periodNs, outageEndNs - startNs + 2 * periodNs);
+    return getSigningDeadlineNs(windows.getHistory(action), nowNs);
   }
 
-  /** Fails lookup, which precedes the signature, once the members' overload has made it late. */
+  private long getSigningDeadlineNs(ServiceHistory history, long nowNs) {
+    return startNs + Math.max(periodNs, history.getLastOutageEndNs(nowNs) - startNs + 2 * periodNs);
+  }
+
+  private boolean hasWaitedThroughOutage(ServiceHistory history, long nowNs) {
+    return history.getLastOutageEndNs(nowNs) - startNs >= minOutageNs;
+  }
+
+  /** Fails lookup, which precedes the signature, once only the members' overload has delayed it. */
   void limitLookup(CoarseTimers timers, CompletableFuture<?> lookup) {
+    var _ = lookup.thenRun(() -> windows.getLookupHistory().recordAnswer(System.nanoTime()));
+    watchLookup(timers, lookup);
+  }
+
+  private void watchLookup(CoarseTimers timers, CompletableFuture<?> lookup) {
+    ServiceHistory history = windows.getLookupHistory();
     long nowNs = System.nanoTime();
-    if (nowNs - startNs >= periodNs && windows.hasPollRefusalSince(nowNs - periodNs / 4)) {
+    if (hasWaitedThroughOutage(history, nowNs)) {
+      return;
+    }
+    if (nowNs - getSigningDeadlineNs(history, nowNs) >= 0
+        && history.hasRefusalSince(nowNs - periodNs / 4)) {
       lookup.completeExceptionally(OverloadedException.FAILURE);
     } else {
       CoarseTimers.Timer timer =
           timers.scheduleAt(
               Math.max(startNs + periodNs, nowNs + periodNs / 4),
-              () -> limitLookup(timers, lookup));
+              () -> watchLookup(timers, lookup));
       var _ = lookup.whenComplete((_, _) -> timer.cancelTimer());
     }
   }
@@ -116,7 +133,7 @@ final class PaymentDeadline {
             && refusingMembers.size() < majority;
     return isInterrupted
         || isHeldByMembers
-        || windows.getHistory(action).getLastOutageEndNs(nowNs) - startNs >= minOutageNs;
+        || hasWaitedThroughOutage(windows.getHistory(action), nowNs);
   }
 
   /** Returns the time of the first submission, whose order and timers a later one inherits. */

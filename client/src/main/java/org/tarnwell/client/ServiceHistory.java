@@ -1,8 +1,9 @@
 package org.tarnwell.client;
 
 /**
- * When the calls of one window were served: answered, or refused by a ledger that commits at its
- * capacity. A long interval without either is an outage, and not an overload. Thread-safe.
+ * When the calls of one window, or the lookups of one ledger, were served: answered, or refused by
+ * a ledger that commits at its capacity. A long interval without either is an outage, and not an
+ * overload. Thread-safe.
  */
 final class ServiceHistory {
   private final long minOutageNs;

@@ -153,6 +153,20 @@ class PaymentDeadlineTest extends NetworkFixture {
   }
 
   @Test
+  void lookupThatWaitsThroughAnOutageOutlastsTheRefusalsAtItsEnd() {
+    Answer unavailable = FakeNetwork.createProblem(ProblemCode.UNAVAILABLE);
+    overrideAnswers(call -> call.call() instanceof Call.GetAbsence, unavailable);
+    CompletableFuture<RequestResult> payment = wallet.sendPayment(ID, RECIPIENT, 5, "");
+    waitUntil(() -> source.chainHeight >= START_HEIGHT + 1);
+    overrideAnswers(call -> call.call() instanceof Call.GetAbsence, OVERLOADED);
+    waitUntil(() -> source.chainHeight >= START_HEIGHT + 2);
+    network.behaviors.clear();
+
+    assertThat(payment.join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
   void signedPaymentExpiresWhileItWaitsForItsWindow() {
     refuseSubmissions(_ -> OVERLOADED);
     CompletableFuture<RequestResult> payment = wallet.sendPayment(RECIPIENT, 5, "");
