@@ -165,6 +165,7 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Open bugs
 
+- [backlog-of-outage-ends-late](bugs/backlog-of-outage-ends-late.md): Payments that waited through an outage end late
 - [bare-signer-charge-rejected](bugs/bare-signer-charge-rejected.md): Java with a bare Signer reports a paid charge as rejected
 - [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
@@ -207,12 +208,14 @@ One file per design decision: the problem, the options with their numbers, the f
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
+- [rate-ends-with-its-leader](bugs/rate-ends-with-its-leader.md): The sources flood an overloaded ledger after its leader dies
 - [replaced-key-charges-mandates](bugs/replaced-key-charges-mandates.md): A replaced key charged the mandates and holds that its wallet had received
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
+- [slot-reads-miss-deadline](bugs/slot-reads-miss-deadline.md): The reads before a refund or the payment of a request have no deadline
 - [split-key-pays-twice](bugs/split-key-pays-twice.md): A UUID that is a gateway split's key and the id of an SDK's split pays twice
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed

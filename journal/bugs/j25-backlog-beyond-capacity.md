@@ -1,6 +1,6 @@
 # A load above the capacity keeps transfers waiting for over 3 blocks
 
-**Status:** fixed for transfers that wait undebited. It covers J24 and J25. [One case at full size](#still-late) still misses the deadline.
+**Status:** fixed for transfers that wait undebited. It covers J24 and J25. [Three cases](#still-late) still miss the deadline.
 
 ## How it shows
 
@@ -27,7 +27,6 @@ One rule, in [the manual](../../docs/client-calls.md#the-deadline): a payment's 
 
 - **`expired` for every chosen id.** That status promises that no repeat pays, which takes a `Cancel`, which costs its ledger as much as a transfer. A source that is offered more ids than it can commit cannot record them all.
   Giving cancellations priority makes it worse: each displaces a transfer, which then needs one too, until nothing is paid. So a `Cancel` gets a quarter of a block, which suffices when the destination is the bottleneck. Otherwise the call fails with `OVERLOADED`, which is final for that attempt and leaves the id usable.
-- **Both promises after an outage under overload.** A payment that has waited through one must complete, and a backlog of over 3 blocks of work cannot do so in time. Signed payments wait; unsigned ones get 2 blocks from the outage's end.
 
 ## Batches and prepared requests
 
@@ -59,10 +58,9 @@ A tester's script with a slow member at 95% of the capacity completed all 135,59
 
 ## Still late
 
-In `killed-leader.json` at full size, every late transfer is from or to the hot ledger, whose lead passed to the busiest operator. The two that were inspected completed. Another run, with little steal, still had operations in flight 115 s after the overload, and was stopped.
-The cause is not traced. A guess from the count: the rate ends 1 s after its sender's lead, the sources fill their channels, and the new leader drains those beside the clients' `GetCredit` calls, which it never refuses. No expiry bounds a debited transfer.
-
-The reads before a refund or the payment of a request are not bounded by the deadline either.
+- [`killed-leader.json` at full size](rate-ends-with-its-leader.md).
+- [The backlog of an outage](backlog-of-outage-ends-late.md).
+- [The reads before a refund or the payment of a request](slot-reads-miss-deadline.md).
 
 ## Costs
 

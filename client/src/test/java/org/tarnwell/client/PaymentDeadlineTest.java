@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -182,6 +183,32 @@ class PaymentDeadlineTest extends NetworkFixture {
             () -> history.recordRefusal(System.nanoTime()), 0, 100, TimeUnit.MILLISECONDS);
 
     assertThat(payment.join().status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void overloadAfterAnOutageEndsASignedPaymentInTime() {
+    refuseSubmissions(_ -> Answer.Problem.STALLED_QUEUE);
+    CompletableFuture<RequestResult> payment = wallet.sendPayment(RECIPIENT, 5, "");
+    waitUntil(() -> source.chainHeight >= START_HEIGHT + 1);
+    refuseSubmissions(_ -> OVERLOADED);
+    waitUntil(() -> payment.isDone() || source.chainHeight >= START_HEIGHT + 4);
+
+    expectFailure("backlog-of-outage-ends-late", () -> assertThat(payment).isDone());
+    network.behaviors.clear();
+    assertThat(payment.join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void overloadedMembersEndAPaymentWhoseAttemptsTheyCannotLookUp() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 5);
+    overrideAnswers(call -> !(call.call() instanceof Call.GetHead), OVERLOADED);
+    CompletableFuture<RequestResult> payment = wallet.payRequest(request);
+    waitUntil(() -> payment.isDone() || source.chainHeight >= START_HEIGHT + 3);
+    assertThat(listSubmissions()).isEmpty();
+
+    expectFailure("slot-reads-miss-deadline", () -> assertThat(payment).isDone());
+    network.behaviors.clear();
+    assertThat(payment.join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test

@@ -151,9 +151,15 @@ final class DestinationLoad {
     }
 
     double computeCreditRate(Flow... selected) {
-      return listTransfers(selected, transfer -> containsTime(transfer.creditedAtMicros)).size()
-          * 1e6
-          / (endMicros - startMicros);
+      return computeRate(selected, transfer -> containsTime(transfer.creditedAtMicros));
+    }
+
+    double computeDebitRate(Flow... selected) {
+      return computeRate(selected, transfer -> containsTime(transfer.debitedAtMicros));
+    }
+
+    private double computeRate(Flow[] selected, Predicate<Transfer> filter) {
+      return listTransfers(selected, filter).size() * 1e6 / (endMicros - startMicros);
     }
 
     /** From the submission to the credit. An open transfer has waited until now. */

@@ -3,6 +3,7 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.DestinationLoad.CAPACITY;
 import static org.tarnwell.lab.simulator.DestinationLoad.FIRST_SOURCE;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,18 @@ class HotDestinationTest {
     assertThat(phase.computeMaxTransitMillis(large, largest)).isLessThan(1000);
     assertThat(phase.computeMaxWaitMillis(small, outbound)).isLessThan(1100);
     assertThat(phase.computeMaxWaitMillis(unrelated)).isLessThan(250);
+  }
+
+  /** Node 1 leads next, and is too slow to set a rate before that of the dead leader ends. */
+  @Test
+  void sourcesStayWithinTheCapacityAfterTheLeaderDies() {
+    Flow[] flows = load.addSkewedFlows(2 * CAPACITY);
+    load.runSeconds(4);
+    load.setSlowdown(1, 8);
+    load.scenario.faults.killNode(0, Scenario.UNTIL_HEALED);
+    double debitRate = load.runSeconds(4).computeDebitRate(flows);
+
+    expectFailure("rate-ends-with-its-leader", () -> assertThat(debitRate).isLessThan(CAPACITY));
   }
 
   @Test
