@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.Answer;
@@ -44,6 +46,7 @@ import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.protocol.wallet.Reason;
 
 /**
@@ -342,30 +345,71 @@ class GrantsIT {
     cluster.runWallet("status", newKey, rejectedOptions.toArray()).requireFailure("limit_exceeded");
     assertThat(cluster.getBalance(newKey)).isEqualTo("20");
 
-    // A plain request announces nothing.
     Path unannouncedKey = directory.resolve("platform-3.key");
-    KeyFile key = KeyFile.generateKey(Address.parseAddress(address), KeyFile.Role.SIGNING);
-    KeyFiles.writeKeyFile(unannouncedKey, key, null);
+    replaceKeyWithoutNotice(newKey, unannouncedKey);
+    captureHold(unannouncedKey, holdId, firstId, false).requireSuccess();
+
+    KeyFile key = replaceKeyWithoutNotice(unannouncedKey, directory.resolve("platform-4.key"));
     try (NetworkClient client = cluster.openClient()) {
-      client
-          .loadWallet(newKey)
-          .submitAction(UUID.randomUUID(), new Action.SetSigningKey(key.getPublicKey()))
-          .join();
-    }
-    try (NetworkClient client = cluster.openClient()) {
+      Grantee grantee =
+          client.getGrantee(
+              Address.parseAddress(payerAddress),
+              UUID.fromString(holdId),
+              key.createSigner(client.getNetwork().networkId()));
       RequestResult repeat =
-          client
-              .getGrantee(
-                  Address.parseAddress(payerAddress),
-                  UUID.fromString(holdId),
-                  key.createSigner(client.getNetwork().networkId()))
-              .sendPayment(firstId, Address.parseAddress(address), 10, "")
-              .join();
+          grantee.sendPayment(firstId, Address.parseAddress(address), 10, "").join();
+      assertThat(repeat.status()).isEqualTo(RequestResult.Status.COMPLETED);
+    }
+    checkBareSignerWithAnotherPayee(directory.resolve("platform-4.key"));
+  }
+
+  private void checkBareSignerWithAnotherPayee(Path oldKey) throws Exception {
+    Address payee = Address.parseAddress(cluster.createWallet(directory.resolve("vendor.key"), 1));
+    UUID holdId = RequestIds.createId();
+    UUID chargeId = UUID.randomUUID();
+    Address holder = Address.parseAddress(payerAddress);
+    try (NetworkClient client = cluster.openClient()) {
+      Signer signer = client.loadWallet(oldKey).getSigner();
+      GrantTerms terms =
+          GrantTerms.createHold(signer.getPublicKey(), payee, 20, Duration.ofHours(1));
+      client.loadWallet(payer).getGrants().createGrant(holdId, terms).join();
+      assertThat(
+              client
+                  .getGrantee(holder, holdId, signer)
+                  .sendPayment(chargeId, payee, 10, "")
+                  .join()
+                  .status())
+          .isEqualTo(RequestResult.Status.COMPLETED);
+      Signer stranger =
+          KeyFile.generateKey(payee, KeyFile.Role.SIGNING).createSigner(signer.getNetworkId());
+      assertThat(
+              client
+                  .getGrantee(holder, holdId, stranger)
+                  .sendPayment(chargeId, payee, 10, "")
+                  .join()
+                  .status())
+          .isEqualTo(RequestResult.Status.REJECTED);
+    }
+    KeyFile key = replaceKeyWithoutNotice(oldKey, directory.resolve("platform-5.key"));
+    try (NetworkClient client = cluster.openClient()) {
+      Signer signer = key.createSigner(client.getNetwork().networkId());
+      RequestResult repeat =
+          client.getGrantee(holder, holdId, signer).sendPayment(chargeId, payee, 10, "").join();
       expectFailure(
           "bare-signer-charge-rejected",
           () -> assertThat(repeat.status()).isNotEqualTo(RequestResult.Status.REJECTED));
     }
-    captureHold(unannouncedKey, holdId, firstId, false).requireSuccess();
+  }
+
+  /** A plain request announces nothing. */
+  private KeyFile replaceKeyWithoutNotice(Path oldKey, Path newKey) throws Exception {
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(oldKey);
+      KeyFile key = KeyFile.generateKey(wallet.getAddress(), KeyFile.Role.SIGNING);
+      KeyFiles.writeKeyFile(newKey, key, null);
+      wallet.submitAction(UUID.randomUUID(), new Action.SetSigningKey(key.getPublicKey())).join();
+      return key;
+    }
   }
 
   private CommandRun captureHold(Path key, String holdId, UUID id, boolean isFinal)

@@ -45,16 +45,21 @@ public final class Grantee {
   /** Only supplies the fee, its limit and the aliases. */
   private final Wallet payer;
 
+  /** False for the key of a grant's key file, which no rotation installs. */
+  private final boolean mayBeWalletKey;
+
   Grantee(
       NetworkClient client,
       WalletReader reader,
       UUID grantId,
       @Nullable PublicKey replacedKey,
-      Wallet payer) {
+      Wallet payer,
+      boolean mayBeWalletKey) {
     this.client = client;
     this.reader = reader;
     this.grantId = grantId;
     this.payer = payer;
+    this.mayBeWalletKey = mayBeWalletKey;
     Signer signer = payer.getSigner();
     this.replacedKey = replacedKey;
     grantKey = Objects.requireNonNullElse(replacedKey, signer.getPublicKey());
@@ -75,12 +80,14 @@ public final class Grantee {
 
   /** See {@link Wallet#withMaxFee}. */
   public Grantee withMaxFee(long maxFee) {
-    return new Grantee(client, reader, grantId, replacedKey, payer.withMaxFee(maxFee));
+    return new Grantee(
+        client, reader, grantId, replacedKey, payer.withMaxFee(maxFee), mayBeWalletKey);
   }
 
   /** See {@link Wallet#withAliases}. */
   public Grantee withAliases(List<UUID> aliases) {
-    return new Grantee(client, reader, grantId, replacedKey, payer.withAliases(aliases));
+    return new Grantee(
+        client, reader, grantId, replacedKey, payer.withAliases(aliases), mayBeWalletKey);
   }
 
   /**
@@ -276,7 +283,7 @@ public final class Grantee {
           Signer signer = payer.getSigner();
           for (PublicKey key : listReplacedKeys(ids, deadlineNs)) {
             WalletReader keyReader = client.createGranteeReader(getPayer(), grantId, signer, key);
-            Grantee candidate = new Grantee(client, keyReader, grantId, key, payer);
+            Grantee candidate = new Grantee(client, keyReader, grantId, key, payer, mayBeWalletKey);
             if (candidate.isGrantScope(ids, deadlineNs)) {
               // Mapped a second time, id would differ from its form before the key change.
               if (ids.stream().anyMatch(id -> GrantIds.isInScope(scope, id))) {
@@ -299,18 +306,42 @@ public final class Grantee {
       throws InterruptedException {
     Signer signer = payer.getSigner();
     Optional<Result.KeySuccession> succession = readSuccession(deadlineNs);
-    Optional<Address> wallet = client.findWalletOfKey(signer.getPublicKey());
-    if (succession.isPresent()
-        || wallet.isEmpty()
+    if (succession.isPresent()) {
+      return succession.get().replacedKeys();
+    }
+    Optional<Address> wallet = findCandidateWallet(ids, deadlineNs);
+    if (wallet.isEmpty()
         || isGrantScope(ids, deadlineNs)
         || !isSigningKey(wallet.get(), deadlineNs)) {
-      return succession.map(Result.KeySuccession::replacedKeys).orElse(List.of());
+      return List.of();
     }
     String unconfirmed =
         new KeyAnnouncer(client, client.createReader(wallet.get(), signer), signer).announceKey();
     return readSuccession(deadlineNs)
         .orElseThrow(() -> new ClientException(ProblemCode.TIMEOUT, unconfirmed))
         .replacedKeys();
+  }
+
+  /**
+   * Returns the wallet in which the signer may have replaced a key. A Signer names none, so without
+   * its Wallet that is the payee of a rejected charge with one of ids.
+   */
+  private Optional<Address> findCandidateWallet(List<UUID> ids, long deadlineNs)
+      throws InterruptedException {
+    PublicKey key = payer.getSigner().getPublicKey();
+    if (!mayBeWalletKey || client.hasWalletOfKey(key)) {
+      return client.findWalletOfKey(key);
+    }
+    for (UUID id : ids) {
+      Result outcome = Scheduler.awaitResult(findOwnOutcome(id, deadlineNs)).orElse(null);
+      if (outcome instanceof Result.Rejection rejection
+          && rejection.reason() == Reason.NO_GRANT
+          && rejection.request().action() instanceof Action.Transfer charge
+          && !charge.recipient().key().equals(key)) {
+        return Optional.of(charge.recipient());
+      }
+    }
+    return Optional.empty();
   }
 
   /** A client also holds a wallet's view, recovery and grant keys. */

@@ -196,9 +196,18 @@ public final class NetworkClient implements AutoCloseable {
 
   /** Returns the grant or hold that payer has created for key under grantId. Contacts nobody. */
   public Grantee getGrantee(Address payer, UUID grantId, Signer key) {
+    return createGrantee(payer, grantId, key, true);
+  }
+
+  private Grantee createGrantee(Address payer, UUID grantId, Signer key, boolean mayBeWalletKey) {
     requireNetwork(key);
     WalletReader reader = createGranteeReader(payer, grantId, key, null);
-    return new Grantee(this, reader, grantId, null, new Wallet(this, reader, key, null));
+    return new Grantee(
+        this, reader, grantId, null, new Wallet(this, reader, key, null), mayBeWalletKey);
+  }
+
+  boolean hasWalletOfKey(PublicKey key) {
+    return signers.values().stream().anyMatch(heldKeys -> heldKeys.containsKey(key));
   }
 
   /** Returns a wallet for which this client holds key, if that is not the key of its address. */
@@ -226,7 +235,7 @@ public final class NetworkClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "key has role=" + key.role() + "; expected GRANT with a ledger");
     }
-    return getGrantee(payer, grantId, key.createSigner(network.networkId()));
+    return createGrantee(payer, grantId, key.createSigner(network.networkId()), false);
   }
 
   private Wallet registerWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
