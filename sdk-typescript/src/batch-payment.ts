@@ -5,18 +5,20 @@ import { BatchPlan, getRowKey, type RowFields } from "./batch-plan.js";
 import { BatchReader, type ReadContext } from "./batch-reader.js";
 import {
   ChangedRowError,
+  ConflictError,
   FormatError,
   InsufficientFundsError,
   InvalidRowError,
   SimilarRowError,
   TimeoutError,
 } from "./errors.js";
-import { computeBatchUuid, computePartId, formatStoredBatchId } from "./ids.js";
+import { computeBatchUuid, computePartId, formatStoredBatchId, listAliases } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
-import type { RequestResult } from "./outcome-reader.js";
+import { findEquivalentOutcome, type RequestResult } from "./outcome-reader.js";
 import { MAX_ATOMIC_ROWS, PartSender, type SendContext } from "./part-sender.js";
 import { createTransfer, MAX_AMOUNT, type Payment } from "./payment-fields.js";
 import { refuseRecoveryId } from "./reserved-ids.js";
+import { computeSplitRowId } from "./row-status.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import type { Wallet } from "./wallet.js";
 
@@ -211,7 +213,26 @@ export class BatchPayer {
 
   /** Leaves the balance to the ledger, and reads the history only after a declared base. */
   async sendUnreviewedRows(): Promise<RequestResult[]> {
-    return this.#sendOpenRows(await this.#readBatch(false));
+    const reader = await this.#readBatch(false);
+    if (this.#plan.hasOpenRows) await this.#requireNoGatewaySplit();
+    return this.#sendOpenRows(reader);
+  }
+
+  /** Throws ConflictError if a split with this id or an alias has an outcome of its first row. */
+  async #requireNoGatewaySplit(): Promise<void> {
+    const { outcomes } = this.context;
+    const splitId = computeBatchUuid(this.batch.id);
+    const rowIds = {
+      id: computeSplitRowId(splitId, 0),
+      aliases: listAliases(splitId).map((alias) => computeSplitRowId(alias, 0)),
+    };
+    const outcome = await runWithOptions(this.options, (signal) =>
+      findEquivalentOutcome(outcomes, rowIds, "current", signal),
+    );
+    if (outcome)
+      throw new ConflictError(
+        `id=${splitId} was already used for a split of a gateway or of submitSplit, and may have paid; repeat it there`,
+      );
   }
 
   async #sendOpenRows(

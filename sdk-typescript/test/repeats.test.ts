@@ -22,6 +22,7 @@ import {
   WalletReader,
 } from "../src/index.js";
 import { getAttemptId } from "../src/payment-request.js";
+import { computeSplitRowId } from "../src/row-status.js";
 import { Cluster } from "./cluster.js";
 import { sendRawTransfer } from "./raw-requests.js";
 
@@ -720,6 +721,17 @@ test("a UUID gets the outcome of the gateway's request with that Idempotency-Key
   const result = await wallet.sendPayment({ ...payment, id }, { onSigned });
   assert.deepEqual([result.id, result.status], [computeGatewayId(id), "completed"]);
   assert.equal(await payee.wallet.getBalance(), 25n);
+});
+
+test("a split conflicts with the gateway's split that has its id as the Idempotency-Key", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const payee = await cluster.createWallet(client, 1);
+  const row = { to: payee.wallet.address, amount: 5n };
+  for (const id of [randomUUID(), createRequestId()]) {
+    await wallet.sendPayment({ ...row, id: computeSplitRowId(computeGatewayId(id), 0) });
+    await assert.rejects(wallet.sendSplit({ id, rows: [row] }), ConflictError);
+  }
+  assert.equal(await payee.wallet.getBalance(), 10n);
 });
 
 test("an unknown charge has the caller's UUID, which finds the gateway's request", async () => {

@@ -120,6 +120,9 @@ final class BatchSender implements BatchReader.Listener {
    */
   List<RequestResult> sendUnreviewedRows() throws InterruptedException {
     reader.readPayments();
+    if (plan.hasOpenRows()) {
+      new SplitSender(client, payer.wallet()).requireNoDebitedSplit(batchUuid);
+    }
     boolean mayLackPart =
         plan.hasOpenRows()
             && client

@@ -644,6 +644,7 @@ final class RequestSender {
             expiry ->
                 (id.version() == 7
                             && id.variant() == 2
+                            && (precondition == null || precondition.unusedIds().isEmpty())
                             && client.getLagDetector().isExpiryAdmitted(ledger, expiry)
                         ? send.apply(createRequest(id, expiry, action))
                         : runAfterLookup(id, action, expiry, payment, deadlineNs, send))

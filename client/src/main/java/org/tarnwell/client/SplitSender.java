@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -38,6 +39,40 @@ record SplitSender(NetworkClient client, WalletReader wallet) {
               return new Action.Row(rowId, row.recipient(), row.amount(), row.memo());
             })
         .toList();
+  }
+
+  /**
+   * Adds to the aliases of id the first part of a {@link Wallet#sendSplit} with the same UUID.
+   *
+   * @param gatewayAliases empty, or the Idempotency-Key from which id derives
+   */
+  static List<UUID> listAliases(UUID id, List<UUID> gatewayAliases) {
+    if (gatewayAliases.size() == 1) {
+      UUID key = gatewayAliases.getFirst();
+      return List.of(key, RequestIds.derivePartId(key, 0));
+    }
+    return gatewayAliases.isEmpty() && id.version() == 7 && id.variant() == 2
+        ? List.of(RequestIds.derivePartId(id, 0))
+        : gatewayAliases;
+  }
+
+  /** Throws ConflictException if a split with id or an alias has an outcome of its first row. */
+  void requireNoDebitedSplit(UUID id) throws InterruptedException {
+    List<UUID> rowIds =
+        RequestIds.listEquivalentIds(id).stream()
+            .map(splitId -> RequestIds.deriveSplitRowId(splitId, 0))
+            .toList();
+    Optional<Answer.Outcome> outcome =
+        Scheduler.awaitResult(
+            client
+                .getRequestTracker()
+                .findConfirmedOutcome(wallet, rowIds, client.computeDeadlineNs()));
+    if (outcome.isPresent()) {
+      throw new ConflictException(
+          "id=%s was already used for a split of a gateway or of submitSplit, and may have paid; repeat it there"
+              .formatted(id),
+          outcome.get().proof());
+    }
   }
 
   /** A row without an outcome of its own gets the result of the request. */

@@ -378,7 +378,8 @@ public final class Wallet {
 
   /**
    * Debits all of at most 256 rows or none. On another ledger, each credit completes or is refunded
-   * by itself. It is a batch without a review: a repeat of id retries only the failed rows.
+   * by itself. It is a batch without a review: a repeat of id retries only the failed rows. Fails
+   * with CONFLICT if {@link #submitSplit} or a gateway has debited a split with id.
    */
   public CompletableFuture<List<RequestResult>> sendSplit(UUID id, List<Payment> rows) {
     return withAtomicBatches()
@@ -393,9 +394,10 @@ public final class Wallet {
   public CompletableFuture<List<RequestResult>> submitSplit(UUID id, List<Payment> payments) {
     List<Action.Row> rows = SplitSender.createRows(id, payments);
     long minAmount = rows.stream().mapToLong(Action.Row::amount).min().orElse(0);
+    Wallet aliasedWallet = withAliases(SplitSender.listAliases(id, aliases));
     SplitSender.Submitter submitter =
         openRows ->
-            submitWithFee(
+            aliasedWallet.submitWithFee(
                 splitRequests,
                 id,
                 minAmount,

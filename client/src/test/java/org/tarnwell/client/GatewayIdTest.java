@@ -24,6 +24,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 class GatewayIdTest extends NetworkFixture {
   private static final UUID KEY = UUID.fromString("3f2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80");
   private static final UUID GATEWAY_ID = RequestIds.deriveGatewayId(KEY.toString());
+  private static final List<Payment> SPLIT_ROWS = List.of(new Payment(RECIPIENT, 5, ""));
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -134,12 +135,47 @@ class GatewayIdTest extends NetworkFixture {
     expectFailure("derived-charge-id-pays-twice", () -> assertThat(listPayments()).hasSize(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void splitIsNotPaidAgainUnderTheGatewaysKey(boolean isVersionSeven) {
+    UUID key = isVersionSeven ? RequestIds.createId() : KEY;
+    wallet.sendSplit(key, SPLIT_ROWS).join();
+    assertFailsWith(submitGatewaySplit(key), ProblemCode.CONFLICT);
+    assertThat(wallet.sendSplit(key, SPLIT_ROWS).join().getFirst().isRepeat()).isTrue();
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gatewaysSplitIsNotPaidAgainUnderItsKey(boolean isVersionSeven) {
+    UUID key = isVersionSeven ? RequestIds.createId() : KEY;
+    submitGatewaySplit(key).join();
+    assertFailsWith(wallet.sendSplit(key, SPLIT_ROWS), ProblemCode.CONFLICT);
+    assertThat(submitGatewaySplit(key).join().getFirst().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listPayments()).hasSize(1);
+  }
+
   @Test
-  void splitIsNotPaidAgainUnderTheGatewaysKey() {
-    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""));
-    wallet.sendSplit(KEY, rows).join();
-    wallet.withAliases(List.of(KEY)).submitSplit(GATEWAY_ID, rows).exceptionally(_ -> null).join();
+  void splitInFlightIsNotPaidAfterTheGatewaysSplit() {
+    UUID partId = RequestIds.derivePartId(KEY, 0);
+    overrideAnswers(
+        call ->
+            call.call() instanceof Call.Submit submit
+                && submit.request().request().id().equals(partId),
+        FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    CompletableFuture<List<RequestResult>> delayed = wallet.sendSplit(KEY, SPLIT_ROWS);
+    waitUntil(() -> listSubmissions().findAny().isPresent());
+    submitGatewaySplit(KEY).join();
+    network.behaviors.clear();
+    delayed.exceptionally(_ -> List.of()).join();
     expectFailure("split-key-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  private CompletableFuture<List<RequestResult>> submitGatewaySplit(UUID key) {
+    UUID id = RequestIds.deriveGatewayId(key.toString());
+    return wallet
+        .withAliases(id.equals(key) ? List.of() : List.of(key))
+        .submitSplit(id, SPLIT_ROWS);
   }
 
   @Test
