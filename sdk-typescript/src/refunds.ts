@@ -10,6 +10,8 @@ import { isPosting, type Posting } from "./verification.js";
 const SLOT_COUNT = 256;
 const NONCE_SEPARATOR = " #";
 const NONCE_BYTES = 6;
+/** A gateway's memo holds a hash of its key, and each letter doubles the hashes to compare. */
+const MAX_VARIED_LETTERS = 10;
 
 /** A refund that has been debited, and has not come back. */
 export interface SentRefund {
@@ -45,17 +47,37 @@ export function createRefundMemo(name: string): string {
 export function hasRefundName(memo: string, name: string | undefined): boolean {
   if (name === undefined) return false;
   const savedName = memo.split(NONCE_SEPARATOR)[0] as string;
-  const isEquivalent = (left: string, right: string) =>
-    listEquivalentNames(left).some((other) => other.toLowerCase() === right.toLowerCase());
-  return isEquivalent(name, savedName) || isEquivalent(savedName, name);
+  return (
+    name.toLowerCase() === savedName.toLowerCase() ||
+    isGatewayName(savedName, name) ||
+    isGatewayName(name, savedName)
+  );
 }
 
-/** Returns name, and those of a gateway's refunds whose Idempotency-Key is name's refund id. */
-function listEquivalentNames(name: string): string[] {
+/** Whether gatewayName is that of a gateway's refund whose Idempotency-Key is name's refund id. */
+function isGatewayName(gatewayName: string, name: string): boolean {
   const [, prefix, key] = /^(refund \S+ )(.+)$/.exec(name) ?? [];
-  if (!key || mayBeDerivedId(key)) return [name];
-  const keys = [key, key.toLowerCase(), key.toUpperCase()];
-  return [name, ...keys.map((spelling) => prefix + computeGatewayId(spelling))];
+  if (!prefix || !key || mayBeDerivedId(key)) return false;
+  const expectedName = gatewayName.toLowerCase();
+  return (
+    mayBeDerivedId(expectedName.slice(prefix.length)) &&
+    listCaseVariants(key).some(
+      (variant) => prefix.toLowerCase() + computeGatewayId(variant) === expectedName,
+    )
+  );
+}
+
+/** Above MAX_VARIED_LETTERS letters, returns key only as given, in lower and in upper case. */
+function listCaseVariants(key: string): string[] {
+  const lowerCaseKey = key.toLowerCase();
+  const letters = [...lowerCaseKey.matchAll(/[a-z]/g)];
+  if (letters.length > MAX_VARIED_LETTERS) return [key, lowerCaseKey, key.toUpperCase()];
+  const variants = [lowerCaseKey];
+  for (const { 0: letter, index } of letters) {
+    for (const variant of [...variants])
+      variants.push(variant.slice(0, index) + letter.toUpperCase() + variant.slice(index + 1));
+  }
+  return variants;
 }
 
 /** Whether a memo has the form that createRefundMemo returns. */

@@ -18,6 +18,11 @@ test("a refund id equals the id that a gateway derives from it", () => {
   assert.ok(isRepeat("Order-17", "order-17"));
   assert.ok(isRepeat(GATEWAY_ID, "ORDER-17"));
   assert.ok(isRepeat("order-17", computeGatewayId("ORDER-17")));
+  assert.ok(isRepeat(computeGatewayId("Rma-17"), "RMA-17"));
+  assert.ok(isRepeat("rma-17", computeGatewayId("rMa-17")));
+  assert.ok(isRepeat(computeGatewayId("ReturnItem-17"), "returnitem-17"));
+  assert.ok(isRepeat(computeGatewayId("RETURNED-ITEM-17"), "Returned-Item-17"));
+  assert.ok(!isRepeat(computeGatewayId("Rma-17"), "rmb-17"));
   assert.ok(isRepeat(undefined, undefined));
   assert.ok(!isRepeat(GATEWAY_ID, "order-18"));
   assert.ok(!isRepeat(GATEWAY_ID, computeGatewayId(GATEWAY_ID)));

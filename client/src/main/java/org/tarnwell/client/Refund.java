@@ -1,11 +1,13 @@
 package org.tarnwell.client;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
@@ -26,6 +28,9 @@ record Refund(
   private static final Pattern REFUND_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
   private static final String NONCE_SEPARATOR = " #";
   private static final int NONCE_DIGITS = 12;
+
+  /** A gateway's memo holds a hash of its key, and each letter doubles the hashes to compare. */
+  private static final int MAX_VARIED_LETTERS = 10;
 
   Refund {
     if (credit.type() != EntryType.CREDIT || !credit.wallet().equals(wallet.key())) {
@@ -65,12 +70,31 @@ record Refund(
   }
 
   private static boolean isGatewayId(String id, String idempotencyKey) {
-    return !RequestIds.mayBeDerivedId(idempotencyKey)
-        && Stream.of(
-                idempotencyKey,
-                idempotencyKey.toLowerCase(Locale.ROOT),
-                idempotencyKey.toUpperCase(Locale.ROOT))
+    return RequestIds.mayBeDerivedId(id)
+        && !RequestIds.mayBeDerivedId(idempotencyKey)
+        && listCaseVariants(idempotencyKey).stream()
             .anyMatch(key -> id.equalsIgnoreCase(RequestIds.deriveGatewayId(key).toString()));
+  }
+
+  /** Above MAX_VARIED_LETTERS letters, returns key only as given, in lower and in upper case. */
+  private static List<String> listCaseVariants(String key) {
+    String lowerCaseKey = key.toLowerCase(Locale.ROOT);
+    int[] letterIndexes =
+        IntStream.range(0, lowerCaseKey.length())
+            .filter(index -> lowerCaseKey.charAt(index) >= 'a' && lowerCaseKey.charAt(index) <= 'z')
+            .toArray();
+    if (letterIndexes.length > MAX_VARIED_LETTERS) {
+      return List.of(key, lowerCaseKey, key.toUpperCase(Locale.ROOT));
+    }
+    List<String> variants = new ArrayList<>(List.of(lowerCaseKey));
+    for (int index : letterIndexes) {
+      for (String variant : List.copyOf(variants)) {
+        char[] characters = variant.toCharArray();
+        characters[index] = Character.toUpperCase(characters[index]);
+        variants.add(new String(characters));
+      }
+    }
+    return variants;
   }
 
   /** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */

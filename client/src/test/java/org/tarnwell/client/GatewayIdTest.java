@@ -178,13 +178,30 @@ class GatewayIdTest extends NetworkFixture {
         .submitSplit(id, SPLIT_ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Rma-17", "ReturnItem-17"})
+  void refundIsNotPaidAgainAfterAKeyInMixedCase(String key) {
+    sendRefunds(RequestIds.deriveGatewayId(key).toString(), key.toLowerCase(Locale.ROOT));
+    assertThat(listPayments()).hasSize(1);
+  }
+
   @Test
-  void refundIsNotPaidAgainAfterAKeyInMixedCase() {
+  void keyInMixedCaseIsNotPaidAgainAfterARefund() {
+    sendRefunds("rma-17", RequestIds.deriveGatewayId("rMa-17").toString());
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void refundIsNotPaidAgainAfterALongKeyInMixedCase() {
+    sendRefunds(RequestIds.deriveGatewayId("Returned-Item-17").toString(), "returned-item-17");
+    expectFailure("key-case-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  private void sendRefunds(String firstRefundId, String secondRefundId) {
     client.getWallet(1, RECIPIENT_KEY).sendPayment(ID, wallet.getAddress(), 500, "").join();
     Result.Posting credit = wallet.findCredit(ID, RECIPIENT).join();
-    wallet.refundOnce(credit, 5, RequestIds.deriveGatewayId("Rma-17").toString()).join();
-    wallet.refundOnce(credit, 5, "rma-17").join();
-    expectFailure("key-case-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+    wallet.refundOnce(credit, 5, firstRefundId).join();
+    wallet.refundOnce(credit, 5, secondRefundId).join();
   }
 
   @Test
