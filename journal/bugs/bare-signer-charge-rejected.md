@@ -1,6 +1,6 @@
 # Java with a bare Signer reports a paid charge as rejected
 
-**Status:** open.
+**Status:** fixed for a charge that pays the key's own wallet; open for another payee, and for a release.
 
 **Found by** an independent tester of [the fix for unannounced keys](paid-capture-reported-rejected.md), on real processes.
 
@@ -8,6 +8,14 @@
 
 **Cause.** A `Signer` does not name its wallet, so the client can neither tell that it has replaced a key nor announce it.
 
-**Not built.** Reporting `UNKNOWN` for every bare `Signer` would leave a charge of an ended grant without a final status. `getGrantee` could take the wallet, which changes its callers.
+**Fix so far.** The saved rejection names the payee. If the key signs for that wallet, the call announces it and asks again, as with a `Wallet`.
 
-**Test.** A check in `GrantsIT` is expected to fail.
+**Cost.** A bare `Signer`'s `NO_GRANT` takes a lookup and a read of the payee's wallet, and is `UNKNOWN` while that ledger is down. A grant's key file needs neither.
+
+| option for the rest, not built | obstacle |
+| --- | --- |
+| `UNKNOWN` for every bare `Signer` | A charge of an ended grant would have no final status |
+| `getGrantee` refuses a `Signer` without a `Wallet` | It breaks every program that holds a grant's key as a seed, and would need a new method for those |
+| Search all ledgers for the key's wallet | Every `NO_GRANT` would depend on all ledgers |
+
+**Tests.** `GrantsIT.checkRecoveryOfThePayee`. Its `checkBareSignerWithAnotherPayee` is expected to fail.

@@ -11,6 +11,6 @@
 **Fix.** If the key signs for a wallet but is not that of its address, and the payer's ledger has neither its grant nor a succession, the call announces the key and asks again. Without the notice its status is `unknown`.
 Only waiting would never end after an interrupted rotation, or on a ledger that is younger than the rotation.
 
-**Cost.** One announcement, of up to 10 s. A Java program that passes a bare `Signer`, and has no `Wallet` for it in that client, does not say that the key is a new one, and [still gets](bare-signer-charge-rejected.md) `no_grant`.
+**Cost.** One announcement, of up to 10 s. A Java program that passes a bare `Signer`, and has no `Wallet` for it in that client, does not say that the key is a new one, and [still gets](bare-signer-charge-rejected.md) `no_grant` unless it pays its own wallet.
 
 **Tests.** `GrantsIT`, and "a payee's new key that nobody has announced" in `grants.test.ts`.

@@ -8,6 +8,6 @@
 
 **Cause.** Refund ids ignore case, but the gateway's memo holds only the hash of its key, and both SDKs hashed one spelling.
 
-**Fix.** They hash the id as given, in lower and in upper case. A key in mixed case matches only its own spelling, and [still pays twice](key-case-pays-twice.md) in another.
+**Fix.** They hash the id as given, in lower and in upper case. Keys in mixed case have [their own entry](key-case-pays-twice.md).
 
 **Tests.** `GatewayIdTest.refundWhoseKeyIsAnEarlierRefundsIdIsNoRepeat` and `refund-names.test.ts`.

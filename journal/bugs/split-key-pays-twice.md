@@ -1,13 +1,21 @@
 # A UUID that is a gateway split's key and the id of an SDK's split pays twice
 
-**Status:** open.
+**Status:** fixed for one call after the other; open for a `sendSplit` in flight, and after a repair.
 
 **Found by** an independent tester of [the fix for UUID keys](derived-id-pays-after-uuid-key.md), on real processes.
 
-**How it shows.** `POST /splits` with the key K, and `sendSplit` with the id K, both pay, in either order and without a fault. Java's `submitSplit(K)` and the gateway conflict, but both pay after a repair has voided the first one's outcome.
+**How it showed.** `POST /splits` with the key K, and `sendSplit` with the id K, both paid, in either order and without a fault. Java's `submitSplit(K)` and the gateway conflict, but both pay after a repair has voided the first one's outcome.
 
 **Cause.** Aliases relate request ids. `sendSplit` is a batch, which never uses K, but ids of parts that derive from it. A repair repeats only rows, whose ids derive from K or from the gateway's id.
 
-**Not built.** The gateway could name the batch's first part in its precondition, and that part could name the aliases of K. That covers no repair, after which each sender would have to read the other's row ids too.
+**Fix so far.** The later call gets a conflict. The gateway names the batch's first part as an alias, in its lookup and its precondition. `sendSplit` looks up the first row of the split under K and under each alias, if it has rows to send.
 
-**Test.** `GatewayIdTest.splitIsNotPaidAgainUnderTheGatewaysKey` is expected to fail.
+**Cost.** One more lookup for `sendSplit`, and for a gateway's split whose key is a version 7 UUID.
+
+| still open | obstacle |
+| --- | --- |
+| The gateway's split commits between the lookup of `sendSplit` and its part | The part needs the gateway's ids as its precondition. `PartSender` answers a cancelled part with the next one, so both SDKs would have to stop there. The precondition has room for two ids, which K's aliases fill |
+| The batch's first part was cancelled, and a later one has paid | The gateway finds only the cancellation. Parts have no last index to name |
+| A repair has voided the first part, or the first row | Each sender would have to read all of the other's row ids: 256 per alias, or the slots of every recipient |
+
+**Tests.** `GatewayIdTest.splitIsNotPaidAgainUnderTheGatewaysKey`, `gatewaysSplitIsNotPaidAgainUnderItsKey` and `repeats.test.ts`. `GatewayIdTest.splitInFlightIsNotPaidAfterTheGatewaysSplit` is expected to fail.
