@@ -206,6 +206,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [minority-stalls-every-redraw](bugs/minority-stalls-every-redraw.md): A dishonest minority stalls a ledger for as long as every redraw seats it
 - [operator-in-own-quorum](bugs/operator-in-own-quorum.md): A lottery's winner stays a member of the ledger that it operates
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
+- [paid-split-reported-late](bugs/paid-split-reported-late.md): Under a rate limit, a paid split is reported late
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
 - [rate-ends-with-its-leader](bugs/rate-ends-with-its-leader.md): The sources flood an overloaded ledger after its leader dies
@@ -659,6 +660,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [snapshot-chunk-limit](bugs/snapshot-chunk-limit.md): No node could download a ledger with over 3.05 million wallets that have a recovery key
 - [snapshot-rounds-prolong-outage](bugs/snapshot-rounds-prolong-outage.md): A newcomer refused a large ledger's honest snapshot for 2 blocks
 - [snapshots-hide-diverged-channel](bugs/snapshots-hide-diverged-channel.md): A diverged channel stayed open if every replica of the destination came from a snapshot
+- [splits-starve-expiry-proofs](bugs/splits-starve-expiry-proofs.md): Under a rate limit, splits delay every proof of an expiry
 - [splits-starve-limited-destination](bugs/splits-starve-limited-destination.md): A flood of splits starves the transfers to a limited destination
 - [stale-head-blocks-payments](bugs/stale-head-blocks-payments.md): One old header made the Java SDK sign expired requests
 - [stale-nodes-deny-completed-payment](bugs/stale-nodes-deny-completed-payment.md): Nodes that lagged denied a completed payment

@@ -170,7 +170,10 @@ export class ProblemError extends Error {
   }
 }
 
-/** A payment for which the ledgers had no capacity in time. Nothing that this call signed can apply. */
+/**
+ * A payment for which the ledgers had no capacity in time. This call has paid nothing and never will,
+ * but an earlier one may have, so repeat with the same id.
+ */
 export class OverloadedError extends ProblemError {
   override name = "OverloadedError";
 

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ final class OutcomeFinder {
   private final LedgerCaller caller;
   private final Address wallet;
   private final CredentialSource credentials;
-  private final Coalescer<Query> queries;
+  private final Coalescer<List<Query>> queries;
   private final AtomicLong minUpdateHeight = new AtomicLong();
 
   /** By member, the highest update that it has stated to be committed. */
@@ -57,7 +58,7 @@ final class OutcomeFinder {
     this.caller = caller;
     this.wallet = wallet;
     this.credentials = credentials;
-    this.queries = new Coalescer<>(caller.getScheduler(), () -> WINDOW_NS, this::startPolls);
+    this.queries = new Coalescer<>(caller.getScheduler(), () -> WINDOW_NS, this::mergeGroups);
   }
 
   /**
@@ -84,7 +85,7 @@ final class OutcomeFinder {
   CompletableFuture<Optional<Answer.Outcome>> findOutcome(
       UUID id, AbsenceBound bound, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
     Query query = createQuery(id, bound, handler, deadlineNs);
-    queries.addItem(query);
+    queries.addItem(List.of(query));
     return query.result;
   }
 
@@ -98,7 +99,7 @@ final class OutcomeFinder {
                     createQuery(
                         id, bound, answer -> caller.verifyOutcome(wallet, id, answer), deadlineNs))
             .toList();
-    startPolls(group);
+    queries.addItem(group);
     CompletableFuture<Map<UUID, Answer.Outcome>> all =
         CompletableFuture.allOf(
                 group.stream().map(Query::result).toArray(CompletableFuture<?>[]::new))
@@ -134,6 +135,19 @@ final class OutcomeFinder {
     result.whenComplete((_, _) -> timer.cancelTimer());
     return new Query(
         id, bound, handler, deadlineNs, result, new AtomicInteger(), new AtomicBoolean());
+  }
+
+  /** Polls for all groups at once, and divides only a group that exceeds a poll by itself. */
+  private void mergeGroups(List<List<Query>> groups) {
+    List<Query> merged = new ArrayList<>();
+    for (List<Query> group : groups) {
+      if (merged.size() + group.size() > maxIdsPerPoll.get()) {
+        startPolls(merged);
+        merged = new ArrayList<>();
+      }
+      merged.addAll(group);
+    }
+    startPolls(merged);
   }
 
   private void startPolls(List<Query> group) {

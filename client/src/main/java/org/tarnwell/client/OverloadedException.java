@@ -5,7 +5,9 @@ import org.tarnwell.protocol.api.ProblemCode;
 
 /**
  * The ledgers had no capacity for a payment before its deadline. Nothing that the call has signed
- * can apply. The id is not used up, so a repeat under it may still pay.
+ * can apply. It says nothing about an earlier call with the id, so repeat with the same id. The
+ * repeat pays, or returns the id's outcome, which is {@code EXPIRED} if this call's cancellation
+ * has committed since.
  */
 public final class OverloadedException extends ClientException {
   /**

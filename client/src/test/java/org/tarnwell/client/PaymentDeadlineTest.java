@@ -212,6 +212,19 @@ class PaymentDeadlineTest extends NetworkFixture {
   }
 
   @Test
+  void paidSplitEndsInTimeWhileLookupsAreRefused() {
+    overrideAnswers(call -> call.call() instanceof Call.GetOutcome, OVERLOADED);
+    CompletableFuture<List<RequestResult>> split =
+        wallet.submitSplit(new UUID(1, 4), List.of(new Payment(RECIPIENT, 5, "")));
+    waitUntil(() -> split.isDone() || source.chainHeight >= START_HEIGHT + 3);
+    assertThat(listPayments()).hasSize(1);
+
+    expectFailure("paid-split-reported-late", () -> assertThat(split).isDone());
+    network.behaviors.clear();
+    assertThat(split.join()).extracting(RequestResult::status).containsExactly(Status.COMPLETED);
+  }
+
+  @Test
   void staleChainHeightExpiresNoPayment() {
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
     IntStream.range(0, 4).forEach(_ -> addBlock());
