@@ -594,6 +594,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [repeated-rotation-says-key-was-replaced](bugs/repeated-rotation-says-key-was-replaced.md): A repeated rotation reported the wallet's only signing key as replaced
 - [replaced-stores-hold-both-branches](bugs/replaced-stores-hold-both-branches.md): A restored chain returned to the discarded branch of a fork
 - [replay-reports-stalled-ledger-as-degraded](bugs/replay-reports-stalled-ledger-as-degraded.md): A stalled ledger was `degraded` while its nodes replayed replaced stores
+- [replica-below-gap-never-syncs](bugs/replica-below-gap-never-syncs.md): A replica just below a permanent gap never caught up
 - [request-id-missing-from-receipt](bugs/request-id-missing-from-receipt.md): A payment request's id was in neither its receipt nor the history
 - [request-id-paid-twice](bugs/request-id-paid-twice.md): TypeScript: `sendPayment` under a paid request's id paid again
 - [resign-fails-with-full-archive-volume](bugs/resign-fails-with-full-archive-volume.md): `operator resign` failed if the archive's volume was full

@@ -332,6 +332,30 @@ class QuarantinedStoreRecoveryTest {
     assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
   }
 
+  /** The peers serve node 0 the updates below the gap, which nothing proves. */
+  @Test
+  void replicaJustBelowAPermanentGapInstallsASnapshot() {
+    Scenario scenario = new Scenario(3, 1);
+    long backupHeight = completePayments(scenario, 5).height();
+    DiskImage backup = scenario.faults.captureDisk(0);
+    long damagedHeight = completePayments(scenario, 8).height();
+    UpdateId committed = completePayments(scenario, 150);
+    killNodes(scenario);
+    for (SimulatedNode node : scenario.world.getNodes()) {
+      deleteUpdateRows(node.getDisk(), damagedHeight);
+      for (long height = backupHeight; height <= damagedHeight; height++) {
+        node.getDisk().deleteKey(Table.CERTIFICATE.createKey(0, height));
+        node.getDisk().deleteKey(Table.RECENT_CERTIFICATE.createKey(0, height));
+      }
+    }
+    replaceStore(scenario, 0, backup.disk().createCopy());
+    startNodes(scenario);
+
+    scenario.simulation.runBlocks(4);
+
+    assertThat(getCertifiedHeight(scenario, 0)).isGreaterThanOrEqualTo(committed.height());
+  }
+
   @Test
   void ledgerWaitsForADamagedUpdateUntilItsLossIsForced() {
     Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(3), 1, 0);

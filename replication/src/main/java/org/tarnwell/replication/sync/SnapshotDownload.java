@@ -105,7 +105,9 @@ public final class SnapshotDownload {
     policy.onAppended(execution.results().size(), getMissingCount());
   }
 
-  /** Counts the ticks without progress since a peer that is ahead answered without updates. */
+  /**
+   * Counts the ticks without progress since a peer that is ahead answered without proven updates.
+   */
   private void countUnservedTick() {
     boolean isUnserved =
         getMissingCount() > 0

@@ -214,7 +214,9 @@ public final class Synchronizer {
     context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
   }
 
-  /** Returns the certified height that peer named in its last answer without updates, or 0. */
+  /**
+   * Returns the certified height that peer named in its last answer without proven updates, or 0.
+   */
   public long getUnservedHeight(int peer) {
     return unservedHeights.getOrDefault(peer, 0L);
   }
@@ -238,6 +240,10 @@ public final class Synchronizer {
       writer.offerProof(response.certificate());
     }
     int committedCount = countCommitted(response);
+    if (committedCount == 0 && response.certificate() != null) {
+      // A gap above the page leaves its updates without a proof.
+      unservedHeights.put(peer, response.certificate().header().height());
+    }
     long heightBefore = log.getHeight();
     if (committedCount > 0 && isUnlinked(updates.getFirst().header())) {
       writer.abandonFork(heightBefore + 1);
