@@ -23,7 +23,8 @@
 Both failed `FreezesEnd` in the same way. Four of ledger 1's five members lose their disks, and its declaration could lose commits, so the simulated administrator leaves it frozen.
 A peer in a recovery holds an unproven update with messages to or from ledger 1, and awaits those four members. Here ledger 1 has a copy, and forcing its declaration ends both waits.
 
-The administrator had stopped one step before the end of the runbook, which is to repeat the peer's declaration with `--without`. It now takes that step, only for the faulty members of a ledger that it has left frozen.
+The administrator had stopped one step before the end of the runbook, which is to repeat the peer's declaration with `--without`. It now takes that step, only for a node that is awaited for nothing but inbound heads that it has lost, one of them of a ledger that stays frozen.
+The first version gave up such a member whatever it was awaited for, and so passed a run in which an honest holder's offers never arrive: `RandomSeedsTest.runbookDoesNotHideAnHonestHoldersMissingOffer`.
 No deadline or invariant changed, and both seeds pass: `RandomSeedsTest.runbookEndsARecoveryBesideAPeerLedgerThatStaysFrozen`. The product is unchanged.
 
 | A rule that would end that wait by itself | Why not |

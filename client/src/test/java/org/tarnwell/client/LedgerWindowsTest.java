@@ -13,6 +13,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.CallWindow.Feedback;
 import org.tarnwell.client.CallWindow.Permit;
 import org.tarnwell.protocol.api.Call;
@@ -55,8 +57,10 @@ class LedgerWindowsTest {
     assertThat(granted).hasSize(3);
   }
 
-  @Test
-  void transferThatTimesOutInTheQueueIsNeverSigned() {
+  /** The permits return in the timeout's callback, before its thread has run the other ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void transferThatTimesOutInTheQueueIsNeverSigned(long timeoutMs) {
     List<Permit> permits = fillWindow();
     AtomicInteger signedCount = new AtomicInteger();
     Scheduler scheduler = new Scheduler();
@@ -65,15 +69,20 @@ class LedgerWindowsTest {
             scheduler,
             TRANSFER,
             null,
-            System.nanoTime(),
+            System.nanoTime() + Duration.ofMillis(timeoutMs).toNanos(),
             () -> CompletableFuture.completedFuture(signedCount.incrementAndGet()));
+    CompletableFuture<List<Permit>> freePermits =
+        result.handle(
+            (_, _) -> {
+              releasePermits(permits);
+              return fillWindow();
+            });
 
+    assertThat(freePermits.join()).hasSize(CallWindow.MIN_LIMIT);
     assertThatThrownBy(result::join)
         .hasRootCauseInstanceOf(ClientException.class)
         .hasMessageContaining("nothing was signed");
-    releasePermits(permits);
     assertThat(signedCount).hasValue(0);
-    assertThat(fillWindow()).hasSize(CallWindow.MIN_LIMIT);
     scheduler.stopThreads();
   }
 

@@ -228,6 +228,29 @@ class RepeatedIdTest extends NetworkFixture {
     assertThat(directory.resolve("wallet.key.pending")).isEmptyDirectory();
   }
 
+  /**
+   * A new request would have expiry=140, and could apply after the stored one is proven expired.
+   */
+  @Test
+  void resentRequestIsRenewedUpToItsStoredExpiry() throws IOException {
+    Wallet restarted = loadAfter(leavePendingPayment());
+    replaceAnswers(
+        Call.Submit.class,
+        (node, call) -> {
+          long expiry = ((Call.Submit) call.call()).request().request().expiry();
+          if (expiry >= 130) {
+            return network.answerByRole(node, call);
+          }
+          source.chainHeight = Math.max(source.chainHeight, expiry + 1);
+          return createProblem(ProblemCode.EXPIRED);
+        });
+
+    assertThat(restarted.sendPayment(ID, RECIPIENT, 5, "").join().status())
+        .isEqualTo(Status.COMPLETED);
+    assertThat(listSubmissions().mapToLong(sent -> sent.request().expiry()).max()).hasValue(130);
+    assertThat(listSubmissions().map(sent -> sent.request().withExpiry(0)).distinct()).hasSize(1);
+  }
+
   @Test
   void mistakenPendingRepeatDoesNotHideTheOriginal() throws IOException {
     Wallet restarted = loadAfter(leavePendingPayment());

@@ -9,16 +9,37 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.settlement.Format1MigrationTest.Fixture;
 
-/**
- * Opens chains that commit 22cc4dc4 wrote under the random transactions of its ChainPropertyTest,
- * with its snapshots at every twentieth block. Each has an unforced declaration of a majority, a
- * base that the chain selected after a declaration, a lower base without selections, and presences.
- */
+/** Replays chains that commit 22cc4dc4 wrote, and compares the states with its snapshots. */
 class Format4MigrationTest {
+  /**
+   * The transactions are those of its ChainPropertyTest. Each chain has an unforced declaration of
+   * a majority, a base that the chain selected after a declaration, a lower base without
+   * selections, and presences.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {10, 33})
-  void replaysDeclarationsUnderTheirRules(int seed) throws IOException {
-    Fixture fixture = Format1MigrationTest.readFixture("/format4/chain-" + seed + ".bin.gz");
+  @ValueSource(strings = {"10", "33"})
+  void replaysDeclarationsUnderTheirRules(String name) throws IOException {
+    assertReplayMatchesSnapshots(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // The freeze awaits a non-reporter's removal for 3 blocks, although all reports name it.
+        "uncertified-lock",
+        // A seat without a candidate stays with the lowest id, whenever its absence began.
+        "too-few-candidates",
+        // A returned stake backs no seat that only a frozen ledger has drawn.
+        "seat-in-frozen-ledger",
+        // A redraw with too few candidates retains a member that its account backs.
+        "account-backed-redraw"
+      })
+  void replaysSeatChangesUnderTheirRules(String name) throws IOException {
+    assertReplayMatchesSnapshots(name);
+  }
+
+  private static void assertReplayMatchesSnapshots(String name) throws IOException {
+    Fixture fixture = Format1MigrationTest.readFixture("/format4/chain-" + name + ".bin.gz");
     TestNetwork network = Format1MigrationTest.createNetwork(fixture);
     Chain chain =
         Chain.createChain(

@@ -2,13 +2,16 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.replication.message.PeerMessage;
 
 class RandomSeedsTest {
   private static final int SEED_COUNT = 300;
@@ -59,6 +62,23 @@ class RandomSeedsTest {
   @ValueSource(longs = {71_000_157, 73_000_931})
   void runbookEndsARecoveryBesideAPeerLedgerThatStaysFrozen(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
+  }
+
+  /** Node 2 has lost its state of ledger 1, which does not excuse its silence about ledger 0. */
+  @Test
+  void runbookDoesNotHideAnHonestHoldersMissingOffer() {
+    Simulation simulation = Simulation.createSimulation(71_000_157);
+    simulation
+        .getWorld()
+        .getNetwork()
+        .getDropFilters()
+        .add(
+            (sender, _, message) ->
+                sender == 2 && message.ledger() == 0 && message instanceof PeerMessage.Offered);
+
+    assertThatThrownBy(simulation::runRandomFaults)
+        .isInstanceOf(InvariantViolation.class)
+        .hasMessageContainingAll("FreezesEnd", "ledger=0 is in epoch=1");
   }
 
   /** In seed 1647, a lottery winner exits at each start. */

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.SelectionStatus;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Takeover;
@@ -35,12 +37,16 @@ public final class SimulatedAdministrator implements SimulationObserver {
 
   private record DiskLoss(int node, long untilMicros) {}
 
+  /** A member that selects the base of ledger asks server for an inbound head. */
+  private record HeadRequest(int ledger, int requester, int server, int serverLedger) {}
+
   private final World world;
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Set<Seat> seatsWithLostState = new HashSet<>();
   private final Set<Seat> witnessesWithLostState = new HashSet<>();
   private final Set<EpochRecord> abandonedEpochs = new HashSet<>();
+  private final Map<HeadRequest, Long> lastRequestHeights = new HashMap<>();
   private final Map<DiskLoss, Long> firstNoticeHeights = new HashMap<>();
 
   public SimulatedAdministrator(World world, FaultModel model, BooleanSupplier networkHealthy) {
@@ -57,6 +63,11 @@ public final class SimulatedAdministrator implements SimulationObserver {
         && status.hasLostState()
         && (model.hasLostDisk(sender) || model.hasRollback(sender))) {
       seatsWithLostState.add(new Seat(status.ledger(), status.epoch(), sender));
+    }
+    if (message instanceof PeerMessage.FetchInboundHead request) {
+      lastRequestHeights.put(
+          new HeadRequest(request.peerLedger(), sender, recipient, request.ledger()),
+          world.getChain().getHeight());
     }
     // A coalition's forged signature looks like a rollback to the node whose key it bears.
     if (message instanceof PeerMessage.WitnessLost notice
@@ -139,9 +150,7 @@ public final class SimulatedAdministrator implements SimulationObserver {
     List<Integer> withholders =
         IntStream.range(0, world.getNodes().size())
             .filter(
-                node ->
-                    model.isByzantine(node)
-                        || (status.listAwaitedNodes().contains(node) && hasAbandonedSeat(node)))
+                node -> model.isByzantine(node) || isAwaitedOnlyForLostHeads(node, epoch.ledger()))
             .boxed()
             .toList();
     boolean needsForce =
@@ -166,14 +175,46 @@ public final class SimulatedAdministrator implements SimulationObserver {
     }
   }
 
-  /** Returns whether node has lost its state of a ledger that this administrator leaves frozen. */
-  private boolean hasAbandonedSeat(int node) {
-    return abandonedEpochs.stream()
-        .anyMatch(
-            epoch ->
-                epoch.equals(world.getChain().getCurrentEpoch(epoch.ledger()))
-                    && epoch.findSeat(node) != null
-                    && isFaulty(node, epoch));
+  /**
+   * Returns whether some members of the next quorum of ledger await node, and all of them only for
+   * inbound heads that it has lost. A selection requests those after all offers, locks and updates.
+   */
+  private boolean isAwaitedOnlyForLostHeads(int node, int ledger) {
+    // A node's requests to itself bypass onSend.
+    List<Integer> requesters =
+        world.getChain().listOpenEpochs(ledger).getLast().listMembers().stream()
+            .filter(member -> member != node && isAwaitingNode(member, node, ledger))
+            .toList();
+    return !requesters.isEmpty()
+        && requesters.stream().allMatch(member -> requestsOnlyLostHeads(member, node, ledger));
+  }
+
+  private boolean isAwaitingNode(int member, int node, int ledger) {
+    HeldUpdate held = world.getNode(member).findHeldUpdate(ledger);
+    SelectionStatus status = held == null ? null : held.selection();
+    return status != null && status.awaitedNodes().contains(node);
+  }
+
+  /**
+   * Returns whether server has lost its state of each ledger whose head requester has asked it for
+   * in the last block, and this administrator leaves one of those frozen.
+   */
+  private boolean requestsOnlyLostHeads(int requester, int server, int ledger) {
+    SimulatedChain chain = world.getChain();
+    List<EpochRecord> epochs =
+        IntStream.range(0, world.getChainLedgerCount())
+            .filter(
+                peer ->
+                    lastRequestHeights.getOrDefault(
+                            new HeadRequest(ledger, requester, server, peer), 0L)
+                        >= chain.getHeight() - 1)
+            .mapToObj(chain::getCurrentEpoch)
+            .toList();
+    return epochs.stream().anyMatch(abandonedEpochs::contains)
+        && epochs.stream()
+            .allMatch(
+                epoch ->
+                    seatsWithLostState.contains(new Seat(epoch.ledger(), epoch.epoch(), server)));
   }
 
   /** Gives up withholders, and the silent nodes that the preview lists. */
