@@ -27,6 +27,9 @@ final class LedgerWindows {
   /** Transfers to a ledger that has been unavailable wait apart from the other submissions. */
   private final Map<Integer, SubmissionQueue> byDestination = new ConcurrentHashMap<>();
 
+  /** A channel that delivers nothing must not hold the permits of the others. */
+  private final Map<Integer, CallWindow> creditsBySource = new ConcurrentHashMap<>();
+
   private final Semaphore cancellationPermits = new Semaphore(MAX_CANCELLATIONS);
 
   private final ServiceHistory lookupHistory;
@@ -44,10 +47,12 @@ final class LedgerWindows {
     lookupHistory = new ServiceHistory(timing.getMinOutageNs(), System.nanoTime());
   }
 
-  /** Returns the window of call, or null if it creates no work for the quorum. */
+  /** Returns the window of call, or null if it waits for no update. */
   @Nullable CallWindow findWindow(Call call) {
     return switch (call) {
       case Call.Submit submit -> getQueue(submit.request().request().action()).window;
+      case Call.GetCredit get ->
+          creditsBySource.computeIfAbsent(get.source(), _ -> new CallWindow(executor));
       default -> call.findNonce() == null ? null : reads;
     };
   }

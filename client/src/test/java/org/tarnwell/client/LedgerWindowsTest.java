@@ -57,6 +57,22 @@ class LedgerWindowsTest {
     assertThat(granted).hasSize(3);
   }
 
+  @Test
+  void refusalLimitsTheCreditCallsOfOneSourceAndTheOldestGoesFirst() {
+    CallWindow window = windows.findWindow(new Call.GetCredit(1, 1));
+    assertThat(window).isNotNull().isSameAs(windows.findWindow(new Call.GetCredit(1, 2)));
+    List<Permit> permits = fillWindow(window);
+    List<Long> grantedStartsNs = new ArrayList<>();
+    for (long startNs : List.of(3L, 1L, 2L)) {
+      assertThat(window.acquirePermit(startNs, _ -> grantedStartsNs.add(startNs))).isNull();
+    }
+
+    assertThat(windows.findWindow(new Call.GetCredit(2, 1)).isFull()).isFalse();
+    assertThat(windows.findWindow(SUBMIT).isFull()).isFalse();
+    releasePermits(permits.subList(0, 2));
+    assertThat(grantedStartsNs).containsExactly(1L, 2L);
+  }
+
   /** The permits return in the timeout's callback, before its thread has run the other ones. */
   @ParameterizedTest
   @ValueSource(longs = {0, 100})
@@ -130,9 +146,12 @@ class LedgerWindowsTest {
     return new PaymentDeadline(clock, TIMING, windows, 0, TRANSFER, startNs);
   }
 
-  /** Takes every permit of the transfer's window, after a refusal has lowered its limit. */
   private List<Permit> fillWindow() {
-    CallWindow window = windows.findWindow(SUBMIT);
+    return fillWindow(windows.findWindow(SUBMIT));
+  }
+
+  /** Takes every permit of window, after a refusal has lowered its limit. */
+  private static List<Permit> fillWindow(CallWindow window) {
     window.releasePermit(window.acquirePermit(0, _ -> {}), Feedback.OVERLOADED);
     List<Permit> permits = new ArrayList<>();
     while (!window.isFull()) {
