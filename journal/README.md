@@ -169,6 +169,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [bare-signer-charge-rejected](bugs/bare-signer-charge-rejected.md): Java with a bare Signer reports a paid charge as rejected
 - [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
+- [credit-calls-fall-behind](bugs/credit-calls-fall-behind.md): The calls for credits fall behind an overloaded ledger's commits
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
 - [derived-charge-id-pays-twice](bugs/derived-charge-id-pays-twice.md): Under a grant, the derived form of a UUID key pays that key again
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts

@@ -1,6 +1,6 @@
 # A load above the capacity keeps transfers waiting for over 3 blocks
 
-**Status:** fixed for transfers that wait undebited. It covers J24 and J25. [Three cases](#still-late) still miss the deadline.
+**Status:** fixed for transfers that wait undebited. It covers J24 and J25. [Four cases](#still-late) still miss the deadline.
 
 ## How it shows
 
@@ -58,7 +58,8 @@ A tester's script with a slow member at 95% of the capacity completed all 135,59
 
 ## Still late
 
-- [`killed-leader.json` at full size](rate-ends-with-its-leader.md).
+- [`killed-leader.json` at full size](credit-calls-fall-behind.md).
+- [A change of the leader to a slow machine](rate-ends-with-its-leader.md).
 - [The backlog of an outage](backlog-of-outage-ends-late.md).
 - [The reads before a refund or the payment of a request](slot-reads-miss-deadline.md).
 

@@ -4,8 +4,7 @@
 
 ## How it shows
 
-The measurements for [j25](j25-backlog-beyond-capacity.md) found it. In `workloads/overload/killed-leader.json` on 32 cores, 207,477 transfers were late, by up to 97 s. All were from or to the hot ledger, whose lead passed to the busiest operator.
-Another run still had operations in flight 115 s after the overload. On 12 cores, none was late at 31,500 or 49,500 transfers/s.
+The search for the cause of [credit-calls-fall-behind](credit-calls-fall-behind.md) found it, in the simulator. It has not been seen on real processes.
 
 ## Cause
 
@@ -14,7 +13,10 @@ The sources then debit their clients' whole backlog, up to 24,576 credits per ch
 An update takes all waiting credits, so it blocks the leader for even longer, and the members replace that one too.
 
 In the simulator, with a quorum that executes 330 entries/s, the debited and uncredited transfers rose from under 400 to 29,828 within 10 s of a change of the leader, and the members accused it.
-The runs on 32 cores have another cause: their channels held at most 59,000 messages, while the new leader refused up to 90,000 `GetCredit` calls a second.
+
+## Fixes considered
+
+None was built. A rate could last while its channel has unacknowledged credits, but up to 511 may wait 12 blocks for an acknowledgement. It could last until a leader replaces it, but it would then refuse payments as an overload during a freeze.
 
 ## Test
 

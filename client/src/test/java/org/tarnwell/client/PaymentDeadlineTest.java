@@ -225,6 +225,23 @@ class PaymentDeadlineTest extends NetworkFixture {
   }
 
   @Test
+  void paymentBehindABacklogOfCreditCallsEndsInTime() {
+    overrideAnswers(call -> call.call() instanceof Call.GetCredit, OVERLOADED);
+    IntStream.range(0, 100)
+        .forEach(
+            _ -> {
+              var _ = wallet.sendPayment(RECIPIENT, 5, "");
+            });
+    waitUntil(() -> source.chainHeight >= START_HEIGHT + 1);
+    CompletableFuture<RequestResult> payment = wallet.sendPayment(RECIPIENT, 5, "");
+    waitUntil(() -> payment.isDone() || source.chainHeight >= START_HEIGHT + 4);
+
+    expectFailure("credit-calls-fall-behind", () -> assertThat(payment).isDone());
+    network.behaviors.clear();
+    assertThat(payment.join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void staleChainHeightExpiresNoPayment() {
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
     IntStream.range(0, 4).forEach(_ -> addBlock());
