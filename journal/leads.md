@@ -144,3 +144,20 @@ The first three fail the check of a fourth whole block after the debit, which ha
 - 51004065 seemed to pass by the correction for seed 51001444. With only that correction it still fails; the commit's other change gave it another course.
 - 52002499 was blamed on a restore. That came a second before the verdict, and 29 s after the transfer was sent.
 - 71000157 and 71002352 were suspected of coming from [the early removals](dead-minority-outage.md). For the second, counting a member whose last heartbeat reports a queue as reachable changed nothing, because the blocked node had reported none.
+
+## Two pauses in a small network on starved cores
+
+The lab reported late transfers (P2) in 3 of 5 runs on a busy machine, against 0 of 2 on `d57c3a2d`, so a regression was suspected.
+The workload has 10 operators, quorums of 5 and 7, 2 s blocks and 100 transfers per second. Operators 1 and 4 pause together, for 5.5 and 5 s.
+Alternating runs on 12 cores:
+
+| cores | build | runs that break P2 | longest wait | freezes per run |
+| --- | --- | --- | --- | --- |
+| Quiet | `d57c3a2d` | 0 of 6 | 6.5 to 8.1 s | 5 |
+| Quiet | `04f72a7d` | 0 of 6 | 5.6 to 6.9 s | 5 |
+| Beside 24 busy loops, on a shared disk | `d57c3a2d` | 1 of 2, with 92 transfers | 13.4 and 18.1 s | 5 |
+| The same | `04f72a7d` | 1 of 3, with 52 transfers | 11.0 and 12.0 s; in the third run, 46 payments expired | 0 |
+
+So both builds break the deadline when they are starved, and these few runs show no regression. In every failed run, a node spent 3.6 to 17 s in syncs of over 100 ms, against under 0.2 s on quiet cores.
+The late transfers were not traced, and have no test. They may be [the backlog of an outage](bugs/backlog-of-outage-ends-late.md).
+The newer build's starved runs have no freeze, probably because of [its slower timers](bugs/busy-cores-freeze-ledgers.md).
