@@ -161,3 +161,8 @@ Alternating runs on 12 cores:
 So both builds break the deadline when they are starved, and these few runs show no regression. In every failed run, a node spent 3.6 to 17 s in syncs of over 100 ms, against under 0.2 s on quiet cores.
 The late transfers were not traced, and have no test. They may be [the backlog of an outage](bugs/backlog-of-outage-ends-late.md).
 The newer build's starved runs have no freeze, probably because of [its slower timers](bugs/busy-cores-freeze-ledgers.md).
+
+## A paused client takes its pause for an outage
+
+`deadline.test.ts` failed once on starved cores: a lookup beside overloaded members waited instead of failing. A `SIGSTOP` of 4 s repeats it, because the SDK counts half a block without an answer as an outage, whatever the cause.
+The payment then waits, and pays at most once. The test's clock now omits pauses, and its assertions are unchanged. In the same run, one case of `statements.test.ts` took 5 s instead of 0.2 s and timed out; that was not traced.
