@@ -1,6 +1,6 @@
 # A UUID that is a gateway split's key and the id of an SDK's split pays twice
 
-**Status:** fixed for one call after the other; open for a `sendSplit` in flight, and after a repair.
+**Status:** fixed for the gateway and `sendSplit`, one after the other; open for a `sendSplit` in flight, for `submitSplit` after `sendSplit`, and after a repair.
 
 **Found by** an independent tester of [the fix for UUID keys](derived-id-pays-after-uuid-key.md), on real processes.
 
@@ -15,7 +15,8 @@
 | still open | obstacle |
 | --- | --- |
 | The gateway's split commits between the lookup of `sendSplit` and its part | The part needs the gateway's ids as its precondition. `PartSender` answers a cancelled part with the next one, so both SDKs would have to stop there. The precondition has room for two ids, which K's aliases fill |
-| The batch's first part was cancelled, and a later one has paid | The gateway finds only the cancellation. Parts have no last index to name |
+| The batch's first part was cancelled, and a later one has paid | The gateway finds only the cancellation, and answers 402 `expired` (a tester, 4 of 4 runs). Parts have no last index to name |
+| `submitSplit` follows a `sendSplit` with its version 4 id (a tester's `submit-split-pays-after-send-split`, 4 of 4 runs) | `SplitSender.listAliases` names the first part only for a gateway's key or a version 7 id. No fix was attempted |
 | A repair has voided the first part, or the first row | Each sender would have to read all of the other's row ids: 256 per alias, or the slots of every recipient |
 
-**Tests.** `GatewayIdTest.splitIsNotPaidAgainUnderTheGatewaysKey`, `gatewaysSplitIsNotPaidAgainUnderItsKey` and `repeats.test.ts`. `GatewayIdTest.splitInFlightIsNotPaidAfterTheGatewaysSplit` is expected to fail.
+**Tests.** `GatewayIdTest.splitIsNotPaidAgainUnderTheGatewaysKey`, `gatewaysSplitIsNotPaidAgainUnderItsKey` and `repeats.test.ts`. `GatewayIdTest.splitInFlightIsNotPaidAfterTheGatewaysSplit` and `submitSplitPaysNothingAfterSendSplitWithItsId` are expected to fail.

@@ -171,6 +171,14 @@ class GatewayIdTest extends NetworkFixture {
     expectFailure("split-key-pays-twice", () -> assertThat(listPayments()).hasSize(1));
   }
 
+  @Test
+  void submitSplitPaysNothingAfterSendSplitWithItsId() {
+    wallet.sendSplit(KEY, SPLIT_ROWS).join();
+    assertThat(listPayments()).hasSize(1);
+    wallet.submitSplit(KEY, SPLIT_ROWS).exceptionally(_ -> List.of()).join();
+    expectFailure("split-key-pays-twice", () -> assertThat(listPayments()).hasSize(1));
+  }
+
   private CompletableFuture<List<RequestResult>> submitGatewaySplit(UUID key) {
     UUID id = RequestIds.deriveGatewayId(key.toString());
     return wallet
