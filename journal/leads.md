@@ -166,3 +166,15 @@ The newer build's starved runs have no freeze, probably because of [its slower t
 
 `deadline.test.ts` failed once on starved cores: a lookup beside overloaded members waited instead of failing. A `SIGSTOP` of 4 s repeats it, because the SDK counts half a block without an answer as an outage, whatever the cause.
 The payment then waits, and pays at most once. The test's clock now omits pauses, and its assertions are unchanged. In the same run, one case of `statements.test.ts` took 5 s instead of 0.2 s and timed out; that was not traced.
+
+## After the deadline, the undo log and the slower timers
+
+**Together they raise the p99 below capacity by about 9%; the cause is untraced.** `hot-destination` ran alternately on `d57c3a2d` and `a924c342`, on 32 cores, each with its own load generator. All 12 runs passed the promise check, and no transfer failed.
+
+| host | rate | p99 before, ms | p99 after, ms |
+| --- | --- | --- | --- |
+| quiet | 25,200/s | 191, 190, 188 | 216, 208, 199 |
+| contended | 25,200/s | 224, 218, 199 | 471, 243, 224 |
+| contended | 37,800/s | 664, 900, 240 | 1,659, 271, 539 |
+
+On `f6f34f27`, 1 of 1,500 new seeds and none of 500 runbook seeds failed. Seed 95000853 leaves a debited transfer open after 3 blocks, and is untraced.
