@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a tester of release 0.4.0, with two scripts.
+**Found by** a tester of release 0.4.0, with the scripts `idle-start-freezes` and `restart-on-two-cores-freezes`.
 
 **How it showed.** `cluster up` of 24 operators with blocks of 2 s on 3 cores, without traffic, had 22 stalled ledgers and 28 frozen epochs after 90 s. Its nodes logged 308 accusations of absence and 464 leader changes.
 After a restart of 8 nodes on 2 cores under 1,000 payments/s, nothing completed for 45 s. In 0.4.0 every ledger also froze then.
